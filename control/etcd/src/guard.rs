@@ -1,7 +1,7 @@
 //! Keeps every request to one incarnation.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use stillpoint_handoff::Incarnation;
 use stillpoint_ledger::{LedgerError, Result, Revision};
@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::Connection;
-use crate::layout::Sign;
+use crate::layout::{EXCLUSIVE, Sign};
 use crate::proto::{Compare, Operation, Range, RangeReply, Txn, TxnReply};
 use crate::session::{Seat, Session, failure, unavailable};
 use crate::trust::Door;
@@ -18,7 +18,7 @@ pub(crate) struct Guard {
     pub session: Arc<Session>,
     pub incarnation: Incarnation,
     /// What the sign was last seen to say.
-    pub shuts_out_older: AtomicBool,
+    pub version: AtomicU64,
     /// The highest revision of any reply or change.
     pub newest: AtomicU64,
     /// The highest Raft term of any reply. Only a new leader can lack a write that was acknowledged.
@@ -34,20 +34,20 @@ impl Guard {
     }
 
     fn sign(&self) -> Sign {
-        let shuts_out_older = self.shuts_out_older.load(Ordering::Acquire);
-        Sign { incarnation: self.incarnation, shuts_out_older }
+        let version = self.version.load(Ordering::Acquire);
+        Sign { incarnation: self.incarnation, version }
     }
 
     pub async fn shut_out_older(&self) -> Result<()> {
         let (seat, layout) = (self.session.choose().await?, &self.session.layout);
-        let sign = Sign { shuts_out_older: true, ..self.sign() };
+        let sign = Sign { version: EXCLUSIVE, ..self.sign() };
         let change = async {
             loop {
                 let door = Door::read(&seat.connection, layout).await?;
                 if door.incarnation != Some(self.incarnation) {
                     return Err(LedgerError::Reincarnated);
                 }
-                if door.shuts_out_older || door.put_up(sign, &seat.connection, layout).await? {
+                if door.version == EXCLUSIVE || door.put_up(sign, &seat.connection, layout).await? {
                     return Ok(());
                 }
             }
@@ -55,13 +55,13 @@ impl Guard {
         self.session.while_seated(&seat, change).await
     }
 
-    /// Runs `transaction` if the sign names this incarnation, in either version.
+    /// Runs `transaction` if the sign names this incarnation, in any version.
     async fn call(&self, member: &Connection, mut transaction: Txn) -> Result<TxnReply> {
         let key = &self.session.layout.incarnation;
         transaction.failure = vec![Operation::get(key.clone())];
         loop {
             let sign = self.sign();
-            let spare = (!sign.shuts_out_older).then(|| transaction.clone());
+            let spare = (sign.version < EXCLUSIVE).then(|| transaction.clone());
             transaction.compare.push(Compare::holds(key.clone(), sign.write()));
             let reply = member.call(transaction).await.map_err(failure)?;
             if reply.succeeded {
@@ -72,10 +72,11 @@ impl Guard {
             let found = found
                 .filter(|it| it.incarnation == self.incarnation)
                 .ok_or(LedgerError::Reincarnated)?;
-            if found.shuts_out_older == sign.shuts_out_older {
+            if found.version == sign.version {
                 return Ok(reply);
             }
-            self.shuts_out_older.store(found.shuts_out_older, Ordering::Release);
+            self.version.store(found.version, Ordering::Release);
+            let spare = spare.filter(|_| found.version > sign.version);
             transaction = spare.ok_or_else(|| unavailable("etcd has lost writes"))?;
         }
     }

@@ -101,17 +101,16 @@ impl Layout {
 #[derive(Clone, Copy)]
 pub(crate) struct Sign {
     pub incarnation: Incarnation,
-    /// The version is [`EXCLUSIVE`].
-    pub shuts_out_older: bool,
+    /// From [`FORMAT`] to [`EXCLUSIVE`].
+    pub version: u64,
 }
 
-/// The same layout as [`FORMAT`], under a number that 0.4.0 refuses.
-const EXCLUSIVE: u64 = 2;
+/// The same layout as [`FORMAT`], under a number that every earlier release refuses.
+pub(crate) const EXCLUSIVE: u64 = 3;
 
 impl Sign {
     pub fn write(self) -> Vec<u8> {
-        let version = if self.shuts_out_older { EXCLUSIVE } else { FORMAT };
-        format!("{version} {}", self.incarnation).into_bytes()
+        format!("{} {}", self.version, self.incarnation).into_bytes()
     }
 
     pub fn read(value: &[u8]) -> Result<Self> {
@@ -119,12 +118,12 @@ impl Sign {
         let text = str::from_utf8(value).map_err(|_| damaged())?;
         let (version, incarnation) = text.split_once(' ').ok_or_else(damaged)?;
         let version = version.parse().map_err(|_| damaged())?;
-        if ![FORMAT, EXCLUSIVE].contains(&version) {
+        if !(FORMAT..=EXCLUSIVE).contains(&version) {
             return Err(LedgerError::Invalid(format!(
                 "etcd holds a ledger of format {version}, and this Stillpoint reads up to {EXCLUSIVE}"
             )));
         }
         let incarnation = incarnation.parse().map_err(|_| damaged())?;
-        Ok(Self { incarnation, shuts_out_older: version == EXCLUSIVE })
+        Ok(Self { incarnation, version })
     }
 }

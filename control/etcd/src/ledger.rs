@@ -89,18 +89,18 @@ impl LedgerSource for Etcd {
             loop {
                 let door = Door::read(&seat.connection, layout).await?;
                 match door.incarnation {
-                    Some(incarnation) => return Ok((incarnation, door.shuts_out_older)),
+                    Some(incarnation) => return Ok((incarnation, door.version)),
                     // It is in doubt, or somebody has deleted the ledger's keys.
                     None => door.reincarnate(&seat.connection, layout).await?,
                 };
             }
         });
-        let (incarnation, shuts_out_older) = incarnation.await?;
+        let (incarnation, version) = incarnation.await?;
         self.session.spread_trust().await;
         let guard = Arc::new(Guard {
             session: self.session.clone(),
             incarnation,
-            shuts_out_older: shuts_out_older.into(),
+            version: version.into(),
             newest: Default::default(),
             term: Default::default(),
             _background: self.background.clone(),

@@ -31,8 +31,8 @@ const LISTENS: usize = 60;
 pub(crate) struct Door {
     /// None if there has never been one, or if it is in doubt.
     pub incarnation: Option<Incarnation>,
-    /// It outlasts the incarnation.
-    pub shuts_out_older: bool,
+    /// The sign's, which outlasts the incarnation.
+    pub version: u64,
     knocked_at: Revision,
     answered_at: Revision,
     doubted_at: Revision,
@@ -51,7 +51,7 @@ impl Door {
             incarnation: sign
                 .map(|it| it.incarnation)
                 .filter(|_| written_at(incarnation) > doubted_at),
-            shuts_out_older: sign.is_some_and(|it| it.shuts_out_older),
+            version: sign.map_or(stillpoint_ledger::FORMAT, |it| it.version),
             doubted_at,
             knocked_at: written_at(knock),
             answered_at: written_at(answer),
@@ -66,8 +66,7 @@ impl Door {
     /// come since this was read.
     pub async fn reincarnate(&self, connection: &Connection, layout: &Layout) -> Result<bool> {
         let incarnation = Incarnation(rand::random());
-        self.put_up(Sign { incarnation, shuts_out_older: self.shuts_out_older }, connection, layout)
-            .await
+        self.put_up(Sign { incarnation, version: self.version }, connection, layout).await
     }
 
     /// Returns false if an answer or a doubt has come since this was read. A later sign would hide

@@ -151,7 +151,7 @@ pub trait Ledger: Send + Sync {
     /// ends only after `Compacted` or `Reincarnated`.
     fn watch(&self, revision: Revision) -> BoxStream<'static, Result<Change>>;
 
-    /// From now on no controller of 0.4.0 can read or write, not even one that has the ledger open.
+    /// From now on no earlier release's controller can read or write, not even one that has the ledger open.
     /// The incarnation goes on. A ledger that lives in its controller has nobody to shut out.
     async fn shut_out_older(&self) -> Result<()> {
         Ok(())

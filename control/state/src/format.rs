@@ -9,7 +9,11 @@ use stillpoint_api::{Code, Problem, Result};
 use crate::view::View;
 
 /// A controller refuses a ledger of a higher format, and reads all lower ones.
-pub const FORMAT: u32 = 3;
+/// No controller before 0.7.0 can use a ledger that has it.
+pub const FORMAT: u32 = 4;
+
+/// That of 0.5.0 to 0.6.0, which has all features.
+pub const FULL_FORMAT: u32 = 3;
 
 /// That of 0.4.0. A ledger keeps it only while a controller that needs it is alive.
 pub const SHARED_FORMAT: u32 = 2;
@@ -22,7 +26,11 @@ pub struct Format {
 impl View {
     /// Ask in the edit that writes: a ledger that is lost or rolled back has to be upgraded again.
     pub fn is_upgraded(&self) -> bool {
-        self.format.as_ref().is_some_and(|format| format.version >= FORMAT)
+        self.format.as_ref().is_some_and(|format| format.version >= FULL_FORMAT)
+    }
+
+    pub fn has_newest_format(&self) -> bool {
+        self.format.as_ref().is_some_and(|format| format.version == FORMAT)
     }
 
     /// Refuses a `feature` that needs an upgraded ledger. The refusal is retryable unless an operator
@@ -31,8 +39,8 @@ impl View {
         if self.is_upgraded() {
             return Ok(());
         }
-        let lack = format!("the ledger must have format {FORMAT} for {feature}");
-        let older = Vec::from_iter(self.older_controllers()).join(", ");
+        let lack = format!("the ledger must have format {FULL_FORMAT} for {feature}");
+        let older = Vec::from_iter(self.controllers_below(FULL_FORMAT)).join(", ");
         if older.is_empty() {
             return Err(Problem::unsent(format!("{lack}, and will within seconds")));
         }
@@ -41,8 +49,8 @@ impl View {
         Err(Problem::new(Code::NotReady, detail))
     }
 
-    /// The listed controllers that keep the ledger from the newest format.
-    pub fn older_controllers(&self) -> impl Iterator<Item = &str> {
-        self.members.iter().filter(|(_, it)| it.format < FORMAT).map(|(address, _)| &**address)
+    /// The listed controllers that keep the ledger from this `format`.
+    pub fn controllers_below(&self, format: u32) -> impl Iterator<Item = &str> {
+        self.members.iter().filter(move |(_, it)| it.format < format).map(|(address, _)| &**address)
     }
 }

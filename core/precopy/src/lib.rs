@@ -2,7 +2,6 @@
 //!
 //! - [`Backlog`] knows which pages are owed, and in which order they go.
 //! - [`Convergence`] says when to stop copying, when to slow the guest and when to give up.
-//! - [`Passes`] says the same for a machine that chooses its own pages.
 //! - [`Pauses`] says when a final pause is lifted and tried again.
 //! - [`Governor`] finds the rate that keeps the path's queue short.
 //! - [`Schedule`] shares one direction of a host's link, and [`Roster`] a path that is slower.
@@ -14,29 +13,22 @@ mod backlog;
 mod convergence;
 mod governor;
 mod layout;
-mod lull;
 mod page_set;
-mod passes;
 mod pauses;
-mod queue;
 mod roster;
 mod schedule;
 mod speed;
 mod throttle;
-mod write_curve;
 
 pub use backlog::{Backlog, Batch};
 pub use convergence::{Convergence, Next, ROUND_LIMIT, RoundEnd, Sample};
 pub use governor::{Governor, Reading};
 pub use layout::{HANDSHAKE_BYTES, Layout, Packets, burst_bytes};
 pub use page_set::PageSet;
-pub use passes::{AfterPass, Passes, StreamLook};
 pub use pauses::{Miss, Pauses, Terms};
-pub use queue::Queue;
 pub use roster::Roster;
 pub use schedule::{Claim, ClaimId, Crowding, Schedule, Turn, Urgency};
 pub use speed::Stride;
-pub use write_curve::PageSample;
 
 /// A page's index in guest memory.
 pub type Page = u32;

@@ -14,7 +14,6 @@ pub mod encoding;
 mod halt;
 mod marks;
 mod memory;
-mod ran_on;
 pub mod snapshot;
 pub mod takeover;
 pub mod tracker;
@@ -27,10 +26,8 @@ pub use devices::{Devices, Findings, LastPages};
 pub use halt::HaltNote;
 pub use marks::StoredMark;
 pub use memory::{
-    AWAIT_LANDING, DEVICE_PAGES, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Outlet, Pages, Pipe,
-    Purpose, Sample, Slices, Streaming,
+    DEVICE_PAGES, DiskFlow, Flow, LANE_PAGES, Lane, Memory, Pages, Pipe, Purpose, Slices, Streaming,
 };
-pub use ran_on::RanOn;
 use serde::{Deserialize, Serialize};
 use stillpoint_handoff::disks::Tenant;
 use stillpoint_handoff::{GuestId, Mark};
@@ -234,8 +231,6 @@ pub enum MachineError {
     /// The process runs a release that lacks the named call, or part of one. Nothing was done.
     #[error("the guest process runs another release, which does not know `{0}`")]
     Unsupported(String),
-    #[error(transparent)]
-    RanOn(RanOn),
 }
 
 impl From<encoding::DecodeError> for MachineError {

@@ -14,24 +14,17 @@ pub const LANE_PAGES: usize = 256;
 /// So many page numbers follow those of a VM's RAM, for the memory that its devices have.
 pub const DEVICE_PAGES: PageNumber = 1 << 18;
 
-/// Among [the names of pages](Outlet::names), asks for a byte once all before it have landed.
-pub const AWAIT_LANDING: PageNumber = PageNumber::MAX;
-
 pub enum Memory<'a> {
     Pages(&'a dyn Pages),
     /// A VM. It moves as pages, with a [side stream](Streaming::open_side_stream), and is saved as a
     /// stream.
     Both(&'a dyn Pages, &'a dyn Streaming),
-    /// A VM whose supervisor is of 0.5.1. It moves as a stream too.
-    Stream(&'a dyn Streaming),
 }
 
 impl dyn Machine + '_ {
-    pub fn pages(&self) -> Result<&dyn Pages> {
-        match self.memory() {
-            Memory::Pages(pages) | Memory::Both(pages, _) => Ok(pages),
-            Memory::Stream(_) => Err(MachineError::Invalid("this guest moves as a stream".into())),
-        }
+    pub fn pages(&self) -> &dyn Pages {
+        let (Memory::Pages(pages) | Memory::Both(pages, _)) = self.memory();
+        pages
     }
 
     /// Every page number is below this.
@@ -40,16 +33,9 @@ impl dyn Machine + '_ {
             + if matches!(self.memory(), Memory::Both(..)) { DEVICE_PAGES } else { 0 }
     }
 
-    pub async fn open_lane(&self) -> Result<Box<dyn Lane>> {
-        match self.memory() {
-            Memory::Pages(pages) | Memory::Both(pages, _) => pages.open_lane().await,
-            Memory::Stream(streaming) => streaming.open_lane_beside().await,
-        }
-    }
-
     pub fn streaming(&self) -> Result<&dyn Streaming> {
         match self.memory() {
-            Memory::Stream(streaming) | Memory::Both(_, streaming) => Ok(streaming),
+            Memory::Both(_, streaming) => Ok(streaming),
             Memory::Pages(_) => Err(MachineError::Invalid("this guest has no stream".into())),
         }
     }
@@ -114,8 +100,8 @@ pub trait Lane: Send {
     fn buffer(&mut self) -> &mut [u8];
 }
 
-/// The machine writes its memory and devices as one stream of bytes, in passes, as fast as the
-/// engine reads. The engine carries the bytes, and chooses when to stop the guest.
+/// What a VM sends as a stream of bytes, as fast as the engine reads: its files beside a move's
+/// pages, or all of it for a snapshot.
 #[async_trait]
 pub trait Streaming: Send + Sync {
     /// Begins a stream, which ends only under the hold that it is for. If that hold is lifted, or
@@ -134,21 +120,6 @@ pub trait Streaming: Send + Sync {
     /// What an incoming copy tells its source before the stream, which the engine carries unread.
     fn terms(&self) -> Option<Vec<u8>> {
         None
-    }
-
-    /// Like [`open_outlet`](Self::open_outlet), for a destination that has given these `terms`.
-    async fn open_outlet_on(
-        &self,
-        purpose: Purpose,
-        _terms: Vec<u8>,
-        _offers_lanes: bool,
-    ) -> Result<Outlet> {
-        Ok(Outlet { stream: self.open_outlet(purpose).await?, names: None })
-    }
-
-    /// A lane for the pages that a stream [names](Outlet::names).
-    async fn open_lane_beside(&self) -> Result<Box<dyn Lane>> {
-        Err(MachineError::Invalid("this guest's pages are in its stream".into()))
     }
 
     /// An incoming copy takes one stream.
@@ -170,29 +141,11 @@ pub trait Streaming: Send + Sync {
 
     /// How the outgoing stream stands, or why it failed.
     async fn flow(&self) -> Result<Flow>;
-
-    /// Keeps the vCPUs asleep for this share of the time, until the stream ends. It may take
-    /// seconds to act.
-    async fn slow_down(&self, percent: u8) -> Result<()>;
-
-    /// Lets the vCPUs run for only this share of the time, at once and in short slices, until the
-    /// stream ends. Only for a machine whose flow has [`slices`](Flow::slices).
-    async fn slice(&self, share: f64) -> Result<()>;
-}
-
-pub struct Outlet {
-    pub stream: Box<dyn Pipe>,
-    /// If the stream leaves its pages to lanes: their numbers, each four bytes, the lowest first.
-    /// Each page must be read after it was named. None can land before all that the stream had by
-    /// the first name.
-    pub names: Option<Box<dyn Pipe>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// The attempt that has begun. A guest that is resumed while its stream [is
-    /// drained](Flow::is_drained) waits for the final pause, but only for `patience`, which is
-    /// its blackout limit.
+    /// The attempt that has begun. `patience` is the guest's blackout limit.
     Move {
         patience: Duration,
         /// The share of its rate of writing to local disks that a throttle must leave it.
@@ -224,14 +177,9 @@ pub struct Flow {
     pub compared_bytes: Option<u64>,
     #[serde(default)]
     pub disks: DiskFlow,
-    /// What the machine has written, and the engine has yet to read.
-    #[serde(default)]
-    pub buffered_bytes: u64,
-    /// None if the machine can only [`slow_down`](Streaming::slow_down).
+    /// None if the machine cannot hold its vCPUs back.
     #[serde(default)]
     pub slices: Option<Slices>,
-    #[serde(default)]
-    pub sample: Option<Sample>,
     /// How long the machine may have kept its guest from running, to make way for this stream.
     #[serde(default)]
     pub first_stall: Duration,
@@ -243,26 +191,11 @@ pub struct Flow {
     pub compares_all_in: Option<Duration>,
 }
 
-/// For how long [`Streaming::slice`] has kept the vCPUs back in this stream.
+/// For how long a [limit](Pages::limit_dirtying) has kept the vCPUs back in this stream.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Slices {
     pub held: Duration,
     pub longest: Duration,
-}
-
-/// What a sample of the guest's pages shows of the stream so far.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Sample {
-    /// For how long the vCPUs have not been kept back.
-    pub ran: Duration,
-    pub written_bytes: u64,
-    /// The memory that is not zero.
-    pub filled_bytes: u64,
-    /// The memory that one page of the sample stands for.
-    pub unit_bytes: u64,
-    /// What the guest has written since it last all but stopped writing, if it has.
-    #[serde(default)]
-    pub lull_bytes: Option<u64>,
 }
 
 /// Local disks go in the same stream: alone at first, while `pass` is 0, and then beside memory.

@@ -175,9 +175,6 @@ pub enum Call {
     OpenOutlet(Purpose),
     OpenInlet,
     Flow,
-    SlowDown(u8),
-    /// In millionths.
-    Slice(u32),
     ReuseDisks(AttemptId),
     Receipt,
     TakeReceipt(ByteBuf),
@@ -195,11 +192,6 @@ pub enum Call {
     Terms,
     /// Those of [`Call::Launch`], from a later daemon.
     Settings(String),
-    /// Comes with a socket for the stream, and one for the names of pages if lanes are offered.
-    OpenOutletOn {
-        purpose: Purpose,
-        terms: ByteBuf,
-    },
     ClaimEvenIfHung {
         deadline_ns: u64,
     },
@@ -245,7 +237,6 @@ pub enum TakeoverCall {
 pub enum Reply {
     Done,
     Answer(Answer),
-    /// Release 0.5.1 leaves out a state with many holds.
     Looked((Answer, Option<Box<State>>)),
     Status(Box<Status>),
     History(Vec<Event>),
@@ -260,7 +251,6 @@ pub enum Reply {
     Receipt(Option<ByteBuf>),
     Printed(stillpoint_machine::Printed),
     Terms(ByteBuf),
-    NamesPages(bool),
     Backup(String),
     Archive(stillpoint_runstate::ArchivePart),
     Count(u64),

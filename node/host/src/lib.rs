@@ -215,9 +215,8 @@ fn problem_of(error: MachineError) -> Problem {
         MachineError::Gone => Problem::new(Code::NotHere, error),
         MachineError::NoRoom(_) => Problem::new(Code::NoCapacity, error),
         MachineError::Invalid(_) => Problem::invalid(error),
-        MachineError::Mismatch { .. }
-        | MachineError::Failed(_)
-        | MachineError::RanOn(_)
-        | MachineError::Unsupported(_) => Problem::new(Code::Failed, error),
+        MachineError::Mismatch { .. } | MachineError::Failed(_) | MachineError::Unsupported(_) => {
+            Problem::new(Code::Failed, error)
+        }
     }
 }

@@ -1,7 +1,7 @@
 //! Changes a stopped VM's definition. Its process decides, and the notes and the ledger follow.
 
-use stillpoint_api::{Problem, Result, Vm};
-use stillpoint_machine::{MachineError, Shape};
+use stillpoint_api::{Problem, Result};
+use stillpoint_machine::MachineError;
 use stillpoint_protocol::GuestFacts;
 use tokio::time::{Instant, timeout_at};
 
@@ -31,15 +31,8 @@ impl Host {
     pub(crate) async fn redefine_guest(&self, new: GuestFacts, deadline: Instant) -> Result<()> {
         let shape = &shape_of(&new);
         let growth = self.keep_room_for(&new)?;
-        let reshape = |copy: std::sync::Arc<GuestCopy>| async move {
-            match copy.machine.reshape(shape).await {
-                Err(MachineError::Invalid(cause)) if self.may_not_read(&copy, shape).await => {
-                    let advice = "if release 0.5.1 has started the VM here, move it first";
-                    Err(MachineError::Invalid(format!("{cause}; {advice}")))
-                }
-                outcome => outcome,
-            }
-        };
+        let reshape =
+            |copy: std::sync::Arc<GuestCopy>| async move { copy.machine.reshape(shape).await };
         self.at_owner(new.id, deadline, reshape).await?;
         drop(growth);
         self.note_residents();
@@ -54,16 +47,6 @@ impl Host {
         let name = &self.config.name;
         let late = |_| Problem::unreachable(format!("{name} cannot write its notes"));
         timeout_at(deadline, noted).await.map_err(late)
-    }
-
-    /// Whether a process of another build would get its first key of this release.
-    async fn may_not_read(&self, copy: &GuestCopy, new: &Shape) -> bool {
-        let has_new_key =
-            |it: &Shape| Vm::shown(&it.machine).is_some_and(|it| it.keys_of_0_6().is_some());
-        let own = self.config.platform.as_ref().map(|it| it.build());
-        has_new_key(new)
-            && !has_new_key(copy.machine.shape())
-            && copy.machine.status().await.is_ok_and(|it| it.build.as_deref() != own)
     }
 
     fn keep_room_for(&self, new: &GuestFacts) -> Result<Growth<'_>> {

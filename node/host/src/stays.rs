@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use stillpoint_api::{BY_ITSELF, Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::Status;
-use stillpoint_protocol::{Ability, Release, StayOrder, StayReport, StayStage, StayTerms};
+use stillpoint_protocol::{StayOrder, StayReport, StayStage, StayTerms};
 use stillpoint_runstate::{Command, Epoch, Request, RunState, State};
 use tokio::time::Instant;
 
@@ -102,8 +102,7 @@ impl Host {
         known: Option<Epoch>,
         deadline: Instant,
     ) -> Result<StayReport> {
-        let Status { state, build, .. } = self.read_guest(guest, deadline).await?;
-        let release = build.as_deref().map_or(Release::CURRENT, |it| Release::of_build(Some(it)));
+        let Status { state, .. } = self.read_guest(guest, deadline).await?;
         let stamp = rollouts_stamp(&state, known);
         Ok(if state.suspended_at.is_some() {
             StayReport::Blocked("it is suspended".into())
@@ -116,8 +115,6 @@ impl Host {
             StayReport::Stopping(stamp)
         } else if let Some(stamp) = stamp {
             StayReport::Ignoring(stamp)
-        } else if !release.can(Ability::StayThroughPatch) {
-            StayReport::Blocked(format!("its process is of {release}, so shut it down yourself"))
         } else {
             StayReport::Running
         })

@@ -47,15 +47,6 @@ pub enum TransferError {
         .blackout.as_millis() + 1
     )]
     MinProgress { limit: Duration, share: f64, blackout: Duration },
-    /// A machine acts on a slowdown late, so this does not show that slowing it is of no use.
-    #[error(
-        "the copy did not reach its blackout limit of {limit:?}, and gave up at a slowdown of \
-         {percent}%, the most that {} allows; its last pass would have taken {}ms, and needed a \
-         max_blackout of {}ms; another try may need more, or less",
-        if *.share > 0.0 { "the guest's min_progress" } else { "its hypervisor" },
-        .last_pass.as_millis(), .needed.as_millis() + 1
-    )]
-    Outrun { limit: Duration, share: f64, percent: u8, last_pass: Duration, needed: Duration },
     /// The deadline came, and the guest's writes were not the cause.
     #[error("the deadline came while waiting for {0}")]
     Late(&'static str),

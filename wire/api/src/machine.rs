@@ -160,8 +160,8 @@ pub struct VmNic {
     /// this.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slot: Option<u8>,
-    /// Drops the frames that its guest sends from any address but `mac`. A new card gets that,
-    /// unless its first host or a controller is of release 0.5.1. Give false for a router, a bond or
+    /// Drops the frames that its guest sends from any address but `mac`. A new card gets that.
+    /// Give false for a router, a bond or
     /// a guest with bridged containers. A card that is shown without the key has no filter.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mac_filter: Option<bool>,
@@ -209,23 +209,23 @@ pub struct QemuOffer {
     /// Those into which its hook plugs cards.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub networks: BTreeSet<String>,
-    /// By name. A host of release 0.5.1 reports none.
+    /// By name.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub bridge_states: BTreeMap<String, BridgeState>,
     /// The block devices that VMs may have, and folders of them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub devices: Vec<String>,
-    /// False on a host of release 0.4.0, which knows neither clones nor a disk's `size`.
+    /// Always true. A controller of 0.6.0 keeps some VMs off a host without it.
     #[serde(skip_serializing_if = "is_default")]
     pub makes_disks: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub has_uefi: bool,
-    /// False on a host before release 0.5.1, which knows neither `slot` nor `device_ids`.
+    /// Always true. A controller of 0.6.0 keeps some VMs off a host without it.
     #[serde(skip_serializing_if = "is_default")]
     pub places_cards: bool,
     #[serde(skip_serializing_if = "is_default")]
     pub write_log: crate::WriteLog,
-    /// False on a host of release 0.5.1, which cannot read a VM with keys that 0.6.0 has added.
+    /// Always true. A controller of 0.6.0 keeps some VMs off a host without it.
     #[serde(skip_serializing_if = "is_default")]
     pub reads_0_6: bool,
 }
@@ -340,37 +340,6 @@ impl Vm {
     /// Whether its memory goes only with its disks as they are now. A move writes every local one.
     pub fn writes_disks(&self) -> bool {
         self.drives().any(|disk| !disk.read_only || disk.is_local())
-    }
-
-    /// What release 0.5.1 cannot read of it, in an operator's words. Each new key has a line here.
-    pub fn keys_of_0_6(&self) -> Option<&'static str> {
-        let is_long = |text: &String| text.len() > cpu::EARLIER_MAX_BYTES;
-        let keys = [
-            (self.needs_layout(), "a VM's hardware"),
-            (self.disks.iter().any(|disk| disk.serial.is_some()), "a disk's serial"),
-            (self.cpu.as_ref().is_some_and(is_long), "a CPU with so many flags"),
-        ];
-        let of_cards = self.nics.iter().find_map(VmNic::keys_of_0_6);
-        of_cards.or(keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key)))
-    }
-
-    /// Whether release 0.4.0 cannot read it.
-    pub fn is_beyond_0_4(&self) -> bool {
-        self.firmware != Firmware::Bios
-            || self.uuid.is_some()
-            || self.guest_agent
-            || self.edition > 0
-            || self.free_page_reporting == Some(true)
-            || self.nics.iter().any(|nic| nic.vlan.is_some())
-            || self.drives().any(|it| it.is_local() || !it.backing.is_empty() || it.size.is_some())
-    }
-
-    /// What release 0.5.0 cannot read of it, in an operator's words.
-    pub fn beyond_0_5(&self) -> Option<&'static str> {
-        if self.nics.iter().any(|nic| nic.slot.is_some()) {
-            return Some("the addresses that its network cards keep as disks come and go");
-        }
-        self.device_ids.as_ref().map(|_| "the identities of its block devices")
     }
 
     /// The files outside the local folder, without the bases.
@@ -498,14 +467,6 @@ impl Vm {
         }
         let is_allowed =
             |path: &str| offer.folders.iter().any(|it| Path::new(path).starts_with(it));
-        if self.is_beyond_0_4() && !offer.makes_disks && offer.local_folder.is_none()
-            || self.beyond_0_5().is_some() && !offer.places_cards
-        {
-            return Some("runs a release that cannot read the VM's definition".into());
-        }
-        if let Some(key) = self.keys_of_0_6().filter(|_| !offer.reads_0_6) {
-            return Some(format!("runs a release that cannot read {key}; upgrade it"));
-        }
         if self.firmware == Firmware::Uefi && !offer.has_uefi {
             return Some("has no UEFI firmware; install the package ovmf".into());
         }
@@ -643,8 +604,6 @@ mod tests {
             (json!({"accelerator": "kvm"}), "no KVM"),
             (json!({"disks": [{"path": "/vms2/disk"}]}), "holds /vms2/disk"),
             (json!({"nics": [{"bridge": "br0"}]}), "--vm-bridge br0"),
-            (json!({"nics": [{"bridge": "br0", "slot": 2}]}), "cannot read"),
-            (json!({"device_ids": {}}), "cannot read"),
         ] {
             assert!(vm(more).obstacle(Some(&offer)).unwrap().contains(words), "{words}");
         }

@@ -41,7 +41,7 @@ pub use machine::{MachineFacts, MachineUuid};
 pub use messages::*;
 pub use network::{Endpoint, Identity, Network, Path, PathState, Peer, Stream};
 pub use peer_clock::{BEGIN_WITHIN, PeerClock};
-pub use release::{Ability, Release};
+pub use release::Release;
 pub use restart::RestartOrder;
 pub use revocations::*;
 pub use services::*;

@@ -51,8 +51,8 @@ pub struct Daemon {
     #[arg(long, value_name = "DURATION", env = "STILLPOINT_KEEP_FINISHED")]
     #[arg(default_value_t = Span(ControllerConfig::KEEP_FINISHED))]
     keep_finished: Span,
-    /// Whether an older ledger gets format 3. `never` does without the features that need it, and
-    /// `now` is the same as `auto`
+    /// Whether the ledger gets format 4, which shuts older controllers out. `never` also does without
+    /// the features that need format 3, and `now` is the same as `auto`
     #[arg(long, value_name = "WHEN", env = "STILLPOINT_UPGRADE_LEDGER")]
     #[arg(value_parser = ["auto", "now", "never"], default_value = "auto")]
     upgrade_ledger: String,

@@ -235,9 +235,6 @@ impl Controller {
         if new.blackout_ceiling.is_some() || !new.if_stuck.is_wait() {
             view.check_upgraded("blackout_ceiling and if_stuck")?;
         }
-        if new.import.is_some() {
-            view.check_all_current("import")?;
-        }
         for name in new.hosts.iter().chain(&terms.prefer.names).chain(&terms.avoid.names) {
             self.host_named(view, name)?;
         }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use stillpoint_api::{Code, FOLDER_MARK, Problem, Result, Vm, VmFile, is_device};
-use stillpoint_protocol::{Ability, GuestFacts};
+use stillpoint_protocol::GuestFacts;
 
 use crate::Controller;
 
@@ -70,9 +70,7 @@ impl Controller {
         };
         let paths =
             Vec::from_iter(shared_files(vm).map(|it| it.path).filter(is_new).map(String::from));
-        if paths.is_empty()
-            || !self.store.view().host_is(host, |it| it.can(Ability::IdentifyImages))
-        {
+        if paths.is_empty() {
             return Ok(());
         }
         let (peer, unsent) = (self.peer_named(host)?, |it: Problem| Problem::unsent(it.detail));

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_api::{BY_ITSELF, Code, DiskCopy, DiskState, LogEvent, Problem, Result, Vm};
-use stillpoint_protocol::{Ability, BaseReport, DiskReport, DiskSet, Peer};
+use stillpoint_protocol::{BaseReport, DiskReport, DiskSet, Peer};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::key::hash;
 use stillpoint_state::view::{HostEntry, View};
@@ -141,10 +141,7 @@ impl Controller {
             let skipped = self.entropy.draw::<u64>() as usize % view.hosts.len().max(1);
             let others = view.hosts.values().skip(skipped).chain(view.hosts.values().take(skipped));
             let able = clones.take(ASKED_AT_ONCE / 8).chain(others).filter(|host| {
-                host.name != name
-                    && host.is_usable()
-                    && host.local_folder().is_some()
-                    && host.can(Ability::RemoveBases)
+                host.name != name && host.is_usable() && host.local_folder().is_some()
             });
             able.filter_map(|host| Some((host.name.clone(), host.peer()?)))
                 .take(ASKED_AT_ONCE)

@@ -283,9 +283,6 @@ impl Controller {
             }
         }
         let (id, rules) = (GuestId(fresh.value), new.rules());
-        if new.vm.as_ref().is_some_and(Vm::is_beyond_0_4) {
-            view.check_upgraded("a VM with local disks, clones, sizes or UEFI")?;
-        }
         let mut vm = new.vm.clone();
         if let Some(vm) = vm.as_mut().filter(|_| lost.is_none()) {
             let is_local = vm.local_disks().next().is_some();
@@ -295,18 +292,11 @@ impl Controller {
                 vm.device_ids.get_or_insert_default();
                 vm.retain_ids(|id| id == stillpoint_api::TRUSTED_PATH);
             }
-            // It keeps its devices as it moves, and must be able to go to any host. A
-            // snapshot has those that it had.
-            vm.free_page_reporting.get_or_insert(
-                new.snapshot.is_none() && view.is_upgraded() && view.tally.old_vm_hosts == 0,
-            );
+            vm.free_page_reporting.get_or_insert(new.snapshot.is_none());
         }
         let mut facts =
             GuestFacts { machine: vm.as_ref().map(Vm::describe), ..GuestFacts::of(id, new) };
         rules.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
-        if lost.is_none() && (rules.notice.is_some() || !rules.if_pinned.is_wait()) {
-            view.check_all_current("notice and if_pinned")?;
-        }
         if !rules.restart.is_never() {
             view.check_upgraded("restarts")?;
         }
@@ -344,10 +334,9 @@ impl Controller {
         self.check_keeps_its_power(view, &host.name)?;
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = vm.zip(host.qemu());
-        vm.iter().try_for_each(|(vm, _)| view.check_controllers_read(vm))?;
         facts.machine = vm.map(|(mut vm, offer)| {
             if lost.is_none() && new.snapshot.is_none() {
-                vm = stillpoint_state::placement::with_new_defaults(view, vm, offer);
+                vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(true));
             }
             complete(view, vm, id.0, offer, &rules.requires).describe()
         });

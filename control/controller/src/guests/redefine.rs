@@ -133,7 +133,6 @@ pub fn next_edition(
         return Ok(None);
     }
     view.check_upgraded("a change of a VM")?;
-    view.check_controllers_read(&vm)?;
     if view.is_moving(id) {
         let detail = format!("{name} is moving; wait for that, or cancel it");
         return Err(Problem::new(Code::AlreadyMigrating, detail));

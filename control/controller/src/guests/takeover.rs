@@ -117,8 +117,6 @@ impl Controller {
         self.caught_up().await?;
         let GuestRecord { facts, host, life, .. } = {
             let view = self.store.view();
-            // The host asks its own controller to let the guest go.
-            view.check_all_current("an export")?;
             let guest = view.guests.get(&id);
             let guest = guest.ok_or_else(|| self.absent(&view, "guest", &new.guest_id))?;
             if view.is_moving(id) {

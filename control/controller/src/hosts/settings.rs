@@ -137,9 +137,6 @@ impl Controller {
         let old = view.rules.of(id);
         let new = change.apply_to(old)?;
         new.if_stuck.map_or(Ok(()), |_| view.check_upgraded("if_stuck"))?;
-        if new.notice.is_some() || !new.if_pinned.is_wait() {
-            view.check_all_current("notice and if_pinned")?;
-        }
         if !new.restart.is_never() {
             view.check_upgraded("restarts")?;
         }

@@ -1,10 +1,11 @@
-//! A controller from before 0.5.1 drops parts of the records that it rewrites. It cannot be shut out
-//! without 0.5.1, so the newer one gives way if it comes second.
+//! A controller from before 0.6.0 drops parts of the records that it rewrites. One that runs keeps
+//! the ledger open to itself, so the newer one gives way if it comes second.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::Problem;
+use stillpoint_protocol::Release;
 use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep};
 
@@ -17,13 +18,12 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
 
 /// A record that is not rewritten was left by a controller that has stopped.
 fn refusal(view: &View) -> Option<Problem> {
-    let (address, _) = view
-        .members
-        .iter()
-        .find(|(_, it)| it.release.is_none() && !it.was_missed && it.written > it.since)?;
+    let (address, _) = view.members.iter().find(|(_, it)| {
+        it.release < Some(Release::OLDEST) && !it.was_missed && it.written > it.since
+    })?;
     Some(Problem::invalid(format!(
-        "the controller at {address} runs a release before 0.5.1, which cannot share a ledger \
-         with this one; upgrade it to 0.5.1 first, or stop it"
+        "the controller at {address} runs a release before 0.6.0, which cannot share a ledger \
+         with this one; upgrade it to 0.6.0 first, or stop it"
     )))
 }
 

@@ -74,9 +74,6 @@ impl Controller {
             if new.replace_failed || new.canary.is_some() {
                 view.check_upgraded("replace_failed and canary")?;
             }
-            if !terms.max_down_per.is_empty() || terms.checks || terms.soak.is_some() {
-                view.check_all_current("max_down_per, checks and soak")?;
-            }
             let until_ms = window_end(new.until.as_ref(), self.wall_ms())?;
             let rollout = Some(record::Rollout { until_ms, ..terms.clone() });
             let order = DrainRecord { rollout, ..self.resolve(view, &drain, caller)? };

@@ -272,7 +272,7 @@ impl Controller {
                 ))
             })?;
             let host = describe_host(rollout, rollout.count(), host);
-            let patch_number = view.check_all_current("logs").is_ok().then_some(host.retries + 1);
+            let patch_number = Some(host.retries + 1);
             RolloutHost { patch_left_s: Some(left.as_secs_f64()), patch_number, ..host }
         };
         if host.state != TurnState::Patching {

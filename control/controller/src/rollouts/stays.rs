@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{BY_ITSELF, Blocker, Code, LogEvent, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Ability, COMMAND_BUDGET, StayOrder, StayReport, StayStage};
+use stillpoint_protocol::{COMMAND_BUDGET, StayOrder, StayReport, StayStage};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::graves::started_successor;
@@ -403,10 +403,6 @@ impl Controller {
             let view = self.store.view();
             let guest = view.guests.get(&guest).filter(|guest| guest.life == Life::Live)?;
             let host = view.hosts.get(&guest.host).filter(|host| host.is_usable())?;
-            if !host.can(Ability::StayThroughPatch) {
-                let reason = format!("{} is of an earlier release; upgrade its daemon", host.name);
-                return Some(Err(stillpoint_api::Problem::invalid(reason)));
-            }
             host.peer()?
         };
         Some(self.host_client(&peer, COMMAND_BUDGET).stay(guest, known, order).await)
@@ -421,8 +417,7 @@ impl Controller {
                 Ok(members) => majority::blocker(&view, host, members).map(|it| it.reason),
                 Err(problem) => Some(problem.detail.clone()),
             };
-            (view.check_all_current("if_pinned").err().map(|problem| problem.detail))
-                .or(of_members)
+            of_members
                 .or_else(|| {
                     Some(stillpoint_state::drains::blockers::last_copy(&view, host)?.reason)
                 })

@@ -37,7 +37,6 @@ fn steer_host(
     wall_ms: u64,
 ) -> Result<()> {
     let (id, host) = (rollout.id, host_named(rollout, name)?);
-    edit.view.check_all_current("retries and skips")?;
     let (state, turn) = (rollout.state_of(host), host.intent.turn(id));
     let refuse = |code, why: &str| Err(Problem::new(code, format!("{name} {why}")));
     match (steered, state) {
@@ -133,9 +132,6 @@ pub fn steer(
         }
         (RolloutOrder::Resume(resume), None) => {
             limits::resume(&mut terms, resume, wall_ms)?;
-            if limits::changes_limits(resume) {
-                edit.view.check_all_current("a change of these limits")?;
-            }
             if let Some(keys) = &resume.max_down_per {
                 limits::check_labelled(edit.view, rollout.order, keys)?;
                 announce_limits(edit, Some(&terms));

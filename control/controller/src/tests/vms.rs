@@ -67,27 +67,12 @@ fn a_plan_finds_that_host_or_says_what_the_others_lack() {
 }
 
 #[test]
-fn no_vm_moves_back_to_a_host_of_0_5_1_but_a_lost_one_can_start_there() {
-    let (mut fleet, vm) = fleet_with_a_vm();
-    let mut record = fleet.host("home").record.as_ref().unwrap().record.clone();
-    Arc::make_mut(record.facts.qemu.as_mut().unwrap()).reads_0_6 = true;
-    fleet.edit(|edit| edit.put(Key::Host("home".into()), &record));
-    let demand = Demand::of(&fleet.view, &vm).unwrap();
-    let refusal = check_takes(fleet.host("new"), &demand).unwrap_err().detail;
-    assert!(refusal.contains("runs release 0.5.1"), "{refusal}");
-    let lost = GuestRecord::new(vm.clone(), "home".into(), 0, Life::Lost);
-    fleet.edit(|edit| edit.put(Key::Guest(vm.id), &lost));
-    check_takes(fleet.host("new"), &Demand::of(&fleet.view, &vm).unwrap()).unwrap();
-}
-
-#[test]
 fn the_baseline_is_the_best_model_of_all_hosts_that_could_take_the_vm() {
     let mut fleet = Fleet::new(&[("first", 4), ("older", 4), ("elsewhere", 4)]);
     let mut give = |name: &str, folder: &str, cpus: &[&str]| {
         let (folders, cpus) = (vec![folder.into()], cpus.iter().map(|it| it.to_string()).collect());
         let cpu_flags = ["ssbd".into()].into();
-        let offer =
-            QemuOffer { folders, cpus, cpu_flags, makes_disks: name != "older", ..offer(&["q"]) };
+        let offer = QemuOffer { folders, cpus, cpu_flags, ..offer(&["q"]) };
         let mut record = fleet.host(name).record.as_ref().unwrap().record.clone();
         record.facts.qemu = Some(Arc::new(offer.clone()));
         fleet.edit(|edit| edit.put(Key::Host(name.into()), &record));
@@ -102,13 +87,6 @@ fn the_baseline_is_the_best_model_of_all_hosts_that_could_take_the_vm() {
     let made = complete(&fleet.view, asked.clone(), 1, &first, &Default::default());
     assert_eq!(made.cpu.as_deref(), Some("Haswell-v2,+ssbd"));
     assert!(asked.is_origin_of(&made, 1));
-
-    // While that is not 0, no VM gets a device that it did not ask for.
-    assert_eq!(fleet.view.tally.old_vm_hosts, 1);
-    let reporting = Vm { free_page_reporting: Some(true), ..made };
-    assert!(reporting.obstacle(fleet.host("older").qemu()).unwrap().contains("cannot read"));
-    let plain = Vm { free_page_reporting: Some(false), ..asked }.completed(1, &first);
-    assert!(!plain.describe().contains("free_page"), "release 0.4.0 would refuse the key");
 }
 
 fn fleet_whose_vm_has_a_card() -> (Fleet, GuestId) {
@@ -222,32 +200,4 @@ fn a_new_disk_fixes_the_slots_of_cards_and_a_new_device_asks_for_ids() {
     assert_eq!(change(added).unwrap().nics[0].slot, Some(1));
     let device = json!({"disks": [{"path": "/dev/vg/added"}], "nics": []});
     assert!(change(device).unwrap().lacks_device_ids());
-}
-
-#[test]
-fn a_card_is_filtered_only_where_that_can_be_read() {
-    use stillpoint_state::members::Member;
-    use stillpoint_state::placement::with_new_defaults;
-    let (mut fleet, _) = fleet_whose_vm_has_a_card();
-    let old = fleet.host("home").qemu().unwrap().clone();
-    let new = QemuOffer { reads_0_6: true, ..old.clone() };
-    let make = |fleet: &Fleet, offer: &QemuOffer, filter: Option<bool>| {
-        let vm = json!({"kernel": "/vms/linux", "nics": [{"bridge": "br0", "mac_filter": filter}]});
-        let asked: Vm = serde_json::from_value(vm).unwrap();
-        let made = with_new_defaults(&fleet.view, asked.clone(), offer).completed(1, offer);
-        assert!(asked.is_origin_of(&made, 1));
-        made
-    };
-    let filtered = make(&fleet, &new, None);
-    assert!(filtered.nics[0].only_sender().is_some() && filtered.obstacle(Some(&new)).is_none());
-    assert!(filtered.obstacle(Some(&old)).unwrap().contains("cannot read a card's mac_filter"));
-    let (router, on_old_host) = (make(&fleet, &new, Some(false)), make(&fleet, &old, None));
-
-    let member =
-        Member { release: Some(stillpoint_protocol::Release::OLDEST), ..Member::default() };
-    fleet.edit(|edit| edit.put(Key::Member("other".into()), &member));
-    assert!(fleet.view.check_controllers_read(&filtered).is_err());
-    for vm in [router, on_old_host, make(&fleet, &new, None)] {
-        assert!(!vm.describe().contains("mac_filter"), "release 0.5.1 would refuse the key");
-    }
 }

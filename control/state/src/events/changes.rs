@@ -7,7 +7,7 @@ use stillpoint_runstate::is_same_recovery;
 use crate::drains::losses::{losses, was_off};
 use crate::drains::record::{DrainRecord, Ending};
 use crate::fencing::record::FenceRecord;
-use crate::format::{FORMAT, Format};
+use crate::format::{FULL_FORMAT, Format};
 use crate::hosts::intent::{Cordon, Intent};
 use crate::hosts::{holder, problems};
 use crate::key::Key;
@@ -19,7 +19,7 @@ use crate::tokens::TokenBook;
 use crate::view::{Stored, View};
 
 pub fn upgrades(edit: &Edit) -> bool {
-    edit.written::<Format>(&Key::Format).is_some_and(|format| format.version >= FORMAT)
+    edit.written::<Format>(&Key::Format).is_some_and(|format| format.version >= FULL_FORMAT)
 }
 
 pub fn of(edit: &Edit) -> Vec<LogEvent> {

@@ -10,8 +10,8 @@ use crate::view::HostEntry;
 
 pub const SHUTDOWN_DUE: &str = "shutdown_due";
 
-pub const TOO_OLD: &str = "the host's daemon is of a release before 0.5.1, and is refused; \
-    upgrade it to 0.5.1, or to this release if it has no guests";
+pub const TOO_OLD: &str = "the host's daemon is of a release before 0.6.0, and is refused; \
+    upgrade it to 0.6.0, or to this release if it has no guests";
 
 pub const CODE: &str = "unreachable";
 

@@ -9,7 +9,7 @@ mod selector;
 use stillpoint_api::{Code, HostState, Problem, Result};
 
 pub use self::cards::{claim_addresses, claim_disks, claim_ports};
-pub use self::machines::{Machine, complete, with_new_defaults};
+pub use self::machines::{Machine, complete};
 pub use self::rules::{Demand, pinned};
 pub use self::selector::Selector;
 use crate::view::{HostEntry, Shelf, View};

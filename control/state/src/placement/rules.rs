@@ -174,7 +174,7 @@ impl<'a> Demand<'a> {
         let (mut peers, mut is_whole) = (Vec::new(), true);
         let lost = view.guests_named(&guest.name).find(|it| it.life == Life::Lost);
         let last = view.guests.get(&guest.id).or(lost);
-        let is_lost = last.is_some_and(|it| it.life == Life::Lost);
+
         let lost = lost.map(|it| it.facts.id);
         for peer in view
             .peers_of(guest.id, rules)
@@ -197,8 +197,7 @@ impl<'a> Demand<'a> {
             Self {
                 needs,
                 home,
-                machine: Machine::of(guest, last.and_then(|it| view.hosts.get(&it.host)))
-                    .if_lost(is_lost),
+                machine: Machine::of(guest, last.and_then(|it| view.hosts.get(&it.host))),
                 disks: DiskDemand::of(view, guest),
                 peers,
             },

@@ -81,8 +81,6 @@ pub struct Tally {
     /// Of all hosts, also the retired. Each begins as missing.
     pub not_missing: usize,
     pub cordoned: usize,
-    /// Those that run VMs under release 0.4.0.
-    pub old_vm_hosts: usize,
     /// Real VMs that have not been deleted.
     pub vms: usize,
     /// On the hosts that take guests.

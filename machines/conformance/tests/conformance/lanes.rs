@@ -29,7 +29,7 @@ async fn a_page_that_was_not_sent_stops_the_arrival_and_none_lands_after_it() {
     until("it has booted", async || says(&rig, "boots") == 1).await;
     let mut attempt = rig.begin(&guest).await;
     let saved = attempt.seal().await.unwrap();
-    let mut lane = attempt.destination.open_lane().await.unwrap();
+    let mut lane = attempt.destination.pages().open_lane().await.unwrap();
     lane.buffer()[..PAGE_BYTES].fill(0xa7);
     lane.write(&[300], &[]).await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
@@ -39,6 +39,6 @@ async fn a_page_that_was_not_sent_stops_the_arrival_and_none_lands_after_it() {
     let mut attempt = rig.begin(&guest).await;
     let saved = attempt.seal().await.unwrap();
     let guest = attempt.commit(&saved).await;
-    let late = guest.open_lane().await.unwrap().write(&[], &[300]).await;
+    let late = guest.pages().open_lane().await.unwrap().write(&[], &[300]).await;
     assert!(matches!(late, Err(MachineError::Refused(_))), "{late:?}");
 }

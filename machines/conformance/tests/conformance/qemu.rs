@@ -144,7 +144,7 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
     let mut attempt = rig.begin(&guest).await;
     let hold = attempt.hold().await.unwrap();
     // No scan follows this one, and the sum has yet to be taken.
-    let last = guest.pages().unwrap().devices().unwrap().take_last_dirty(true).await.unwrap();
+    let last = guest.pages().devices().unwrap().take_last_dirty(true).await.unwrap();
     assert!(last.pages.is_empty() && last.is_compared);
     let qemu = qemu_of(&guest);
     let maps = fs::read_to_string(format!("/proc/{qemu}/maps")).unwrap();
@@ -161,7 +161,7 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
     let saved = guest.seal(attempt.attempt, hold, attempt.outbound.cursor()).await.unwrap();
     let arrival = attempt.destination.arrive(&saved).await;
     assert!(matches!(arrival, Err(MachineError::Mismatch { .. })), "{arrival:?}");
-    assert_eq!(guest.pages().unwrap().devices().unwrap().audit().await.unwrap(), 1);
+    assert_eq!(guest.pages().devices().unwrap().audit().await.unwrap(), 1);
 }
 
 /// Writes to a page of a device's own memory, and has the kernel's log forget that.
@@ -195,7 +195,7 @@ async fn a_pause_that_compares_memory_finds_a_missed_write_outside_ram() {
     write_past_the_log(qemu_of(&guest), guest.shape().memory_bytes);
     let saved = attempt.seal_under(hold).await.unwrap();
     attempt.destination.arrive(&saved).await.unwrap();
-    let devices = guest.pages().unwrap().devices().unwrap();
+    let devices = guest.pages().devices().unwrap();
     let findings = devices.findings().await.unwrap();
     assert_eq!((findings.is_compared, findings.missed), (true, 1));
     assert_eq!(devices.audit().await.unwrap(), 0);

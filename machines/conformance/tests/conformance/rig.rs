@@ -256,7 +256,7 @@ impl Move {
         assert_eq!(self.destination.arrive(saved).await.unwrap(), saved.checksum);
         let [ours, theirs] = [&self.source, &self.destination].map(|copy| copy.checksums());
         assert_eq!(ours.await.unwrap().memory, theirs.await.unwrap().memory);
-        if let Some(devices) = self.source.pages().unwrap().devices() {
+        if let Some(devices) = self.source.pages().devices() {
             let missed = devices.findings().await.unwrap().missed;
             assert_eq!((missed, devices.audit().await.unwrap()), (0, 0));
         }

@@ -43,8 +43,7 @@ async fn sliced(rig: &Rig, guest: &Guest) -> (Move, Box<dyn Pipe>) {
     let (attempt, streaming) = (rig.begin(guest).await, guest.streaming().unwrap());
     let purpose = Purpose::Move { patience: PATIENCE, least_percent: 1 };
     let terms = attempt.destination.streaming().unwrap().terms().unwrap();
-    let (pipe, pages) =
-        (streaming.open_side_stream(purpose, terms).await.unwrap(), guest.pages().unwrap());
+    let (pipe, pages) = (streaming.open_side_stream(purpose, terms).await.unwrap(), guest.pages());
     until("it may be copied", async || streaming.flow().await.unwrap().pass == 1).await;
     pages.take_dirty().await.unwrap();
     pages.limit_dirtying(Some(1)).await.unwrap();

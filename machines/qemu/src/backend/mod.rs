@@ -320,13 +320,11 @@ impl server::Backend for Backend {
                 let pipe = pipe()?;
                 self.begin_move(purpose, decode(&terms)?, pipe)?;
             }
-            Call::OpenOutletOn { .. } => return (pipe(), pipe(), Err(needs_new_daemon())).2,
             Call::Takeover(call) => return self.takeover_call(call, pipe),
             Call::Terms => {
-                let takes_pages = self.shared.ram.read().is_reachable();
                 let shares_locks = !self.shared.locks().leaves_some_to_qemu;
                 let boot = self.shared.files.lock().boot_digest;
-                let terms = Terms { takes_devices: true, takes_pages, boot, shares_locks };
+                let terms = Terms { takes_devices: true, boot, shares_locks };
                 return Ok(Reply::Terms(encode(&terms).into()));
             }
             Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),
@@ -414,10 +412,6 @@ impl server::Backend for Backend {
     }
 }
 
-fn needs_new_daemon() -> MachineError {
-    MachineError::Failed("release 0.6.0 runs this VM, so only a daemon of that can move it".into())
-}
-
 fn no_snapshot() -> MachineError {
     MachineError::Invalid(
         "a VM that can write to a disk has no snapshots, since its memory would not match the \
@@ -451,7 +445,7 @@ impl Backend {
         let live = self.live_save();
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let hold = match (purpose, &state.tenure) {
-            (Purpose::Move { .. }, _) => return Err(needs_new_daemon()),
+            (Purpose::Move { .. }, _) => return Err(out_of_place()),
             (Purpose::Save, _) if snapshots.is_some() => {
                 self.check_snapshot()?;
                 snapshots

@@ -41,10 +41,7 @@ impl Backend {
             return Err(Refusal::WrongAttempt.into());
         };
         let attempt = ticket.attempt;
-        if !terms.takes_devices {
-            let cause = "a VM that release 0.6.0 runs cannot move to a host of 0.5.1; upgrade that";
-            return Err(MachineError::Failed(cause.into()));
-        } else if self.live_save().is_some()
+        if self.live_save().is_some()
             || self.live_departure().is_some()
             || state.hold_of(HoldKind::Snapshot).is_some()
             || !self.backups.make_way_for_move(attempt)

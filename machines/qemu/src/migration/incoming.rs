@@ -17,7 +17,6 @@ use stillpoint_supervisor::server::{cannot, thread};
 use twox_hash::XxHash3_64;
 
 use super::disks::receiver::Receiver;
-use super::legacy;
 use crate::board::{Inlets, Landing, Restart, Shared};
 use crate::process::blocks::{self, AllMemory, Block};
 use crate::stream::device_state;
@@ -53,17 +52,9 @@ pub fn relay(shared: Arc<Shared>, pipe: OwnedFd, mut qemu: UnixStream, fed: Fed)
         let pipe = UnixStream::from(pipe);
         let receiver = Receiver::open(&shared, pipe.try_clone()?).inspect_err(explain)?;
         let mut daemon = BufReader::with_capacity(RELAY_BYTES, Counted(receiver, fed));
-        let (start, sources) =
-            take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
+        let sources = take_up_files(&shared, &mut daemon, &mut qemu).inspect_err(explain)?;
         let _ = rustix::net::sockopt::set_socket_send_buffer_size(&qemu, DEEP_BYTES);
         let ram = shared.ram.read().clone();
-        let Some(sources) = sources else {
-            if ram.is_reachable() {
-                shared.intake.open(AllMemory::of_ram(&ram)).inspect_err(explain)?;
-            }
-            daemon.get_mut().0.start_landing(&shared).inspect_err(explain)?;
-            return legacy::feed(&shared, &start, daemon, &qemu);
-        };
         let mut open = || {
             let own = shared.errands.run(blocks::list)?;
             shared.intake.open(AllMemory::new(&ram, &own, &sources)?)?;
@@ -126,18 +117,16 @@ pub fn load_devices(shared: &Shared, Inlets { mut qemu, side_stream }: Inlets, d
     let _ = qemu.shutdown(Shutdown::Write);
 }
 
-/// Returns the bytes that it has read of QEMU's, and the source's blocks of memory if it names them.
+/// Returns the source's blocks of memory.
 fn take_up_files(
     shared: &Shared,
     daemon: &mut impl Read,
     qemu: &mut UnixStream,
-) -> io::Result<(Vec<u8>, Option<Vec<Block>>)> {
+) -> io::Result<Vec<Block>> {
     let ours = shared.files.lock().clone();
-    let (preface, start) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot, vendor, blocks, .. }) = preface else {
-        let unbootable =
-            |cause| io::Error::other(format!("QEMU cannot use the VM's files: {cause}"));
-        return ours.complaint.map_or(Ok((start, None)), |cause| Err(unbootable(cause)));
+    let (preface, _) = preface::read(daemon, &ours.machine_type)?;
+    let Some(Preface { editions, boot, vendor, blocks: Some(blocks), .. }) = preface else {
+        return Err(io::Error::other("the stream does not name the VM's blocks of memory"));
     };
     ours.editions.require(&editions).map_err(io::Error::other)?;
     ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
@@ -149,7 +138,7 @@ fn take_up_files(
         shared.signals.runner_bell.ring();
         *qemu = restarted.recv().map_err(io::Error::other)?;
     }
-    Ok((start, blocks))
+    Ok(blocks)
 }
 
 /// A snapshot file, as the stream that it keeps.

@@ -5,7 +5,6 @@ pub mod departing;
 pub mod disks;
 pub mod incoming;
 mod lanes;
-mod legacy;
 mod relay;
 pub mod reopening;
 pub mod throttle;

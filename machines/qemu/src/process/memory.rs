@@ -145,12 +145,6 @@ impl Ram {
         })
     }
 
-    /// Whether the kernel lets this process copy pages. It checks that before any address.
-    pub fn is_reachable(&self) -> bool {
-        let read = self.read_process(std::slice::from_ref(&(0..1)), &mut [0]);
-        read.is_err_and(|cause| cause.raw_os_error() == Some(libc::EFAULT))
-    }
-
     pub fn pid(&self) -> u32 {
         self.pid
     }

@@ -7,12 +7,9 @@ use crate::files::bases::Holding;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Terms {
-    /// It takes all memory from lanes, and the devices with the seal. One of 0.5.1 does not.
+    /// A source of 0.6.0 refuses a destination without it.
     #[serde(default)]
     pub takes_devices: bool,
-    /// Lanes can write to its RAM beside the stream of a supervisor of 0.5.1.
-    #[serde(default)]
-    pub takes_pages: bool,
     /// The digest of its kernel, initrd and firmware.
     #[serde(default)]
     pub boot: Option<[u8; 32]>,

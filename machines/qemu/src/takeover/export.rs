@@ -47,7 +47,7 @@ pub fn departure(shared: &Shared, attempt: AttemptId, stream: UnixStream) -> Res
         attempt,
         patience: PATIENCE,
         least_percent: LEAST_PERCENT,
-        terms: Terms { takes_devices: true, shares_locks: false, ..Terms::default() },
+        terms: Terms { shares_locks: false, ..Terms::default() },
         daemons: stream,
         course: course.into(),
         news: Default::default(),

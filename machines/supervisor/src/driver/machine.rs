@@ -10,9 +10,9 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_machine::{
-    Checksums, Devices, Findings, Flow, Lane, LastPages, Machine, MachineError, Memory, Outlet,
-    PageNumber, Pages, Pipe, Printed, Purpose, RanOn, Result, Saved, SavedAhead, Shape, Status,
-    StoredMark, Streaming, Typed,
+    Checksums, Devices, Findings, Flow, Lane, LastPages, Machine, MachineError, Memory, PageNumber,
+    Pages, Pipe, Printed, Purpose, Result, Saved, SavedAhead, Shape, Status, StoredMark, Streaming,
+    Typed,
 };
 use stillpoint_os::off_thread;
 use stillpoint_runstate::{
@@ -46,8 +46,6 @@ pub struct ProcessMachine {
     pub(super) calls: Arc<Calls>,
     connection: JoinHandle<()>,
     is_deleted: AtomicBool,
-    /// Known from its first status on, without which no move begins.
-    is_legacy: AtomicBool,
     /// Of an incoming VM.
     terms: OnceLock<Vec<u8>>,
     /// Until an incoming stand-in has arrived. A real machine may touch its memory at any time.
@@ -81,7 +79,7 @@ impl ProcessMachine {
         let instance = badge.socket;
         let connection =
             tokio::spawn(connection::serve(badge, process.clone(), socket, calls.clone(), lock));
-        let (is_deleted, is_legacy, terms, reservation) = Default::default();
+        let (is_deleted, terms, reservation) = Default::default();
         Self {
             shapes: Shapes::new(shape),
             instance,
@@ -89,7 +87,6 @@ impl ProcessMachine {
             calls,
             connection,
             is_deleted,
-            is_legacy,
             terms,
             reservation,
         }
@@ -185,7 +182,6 @@ impl Machine for ProcessMachine {
         if let Some(release) = outdated::release_of(status.build.as_deref()) {
             return Err(self.calls.close_as_outdated(release));
         }
-        self.is_legacy.store(outdated::is_legacy(status.build.as_deref()), Relaxed);
         self.is_deleted.fetch_or(was_deleted(&status.state), Relaxed);
         if status.shape.as_ref().is_some_and(|shape| self.shapes.note(shape)) {
             self.reservation.lock().iter().for_each(|it| it.set(needed_by(self.shape())));
@@ -255,7 +251,6 @@ impl Machine for ProcessMachine {
     fn memory(&self) -> Memory<'_> {
         match self.shape().machine {
             None => Memory::Pages(self),
-            Some(_) if self.is_legacy.load(Relaxed) => Memory::Stream(self),
             Some(_) => Memory::Both(self, self),
         }
     }
@@ -394,32 +389,6 @@ impl Streaming for ProcessMachine {
         self.terms.get().cloned()
     }
 
-    async fn open_outlet_on(
-        &self,
-        purpose: Purpose,
-        terms: Vec<u8>,
-        offers_lanes: bool,
-    ) -> Result<Outlet> {
-        let pipe = || ProcessPipe::new().map_err(|cause| failed("open a stream", cause));
-        let ((stream, streams_end), (names, names_end)) = (pipe()?, pipe()?);
-        let ends = [streams_end].into_iter().chain(offers_lanes.then_some(names_end)).collect();
-        match self.calls.call(Call::OpenOutletOn { purpose, terms: terms.into() }, ends).await {
-            Ok(Reply::NamesPages(true)) => {
-                Ok(Outlet { stream: Box::new(stream), names: Some(Box::new(names)) })
-            }
-            Ok(_) => Ok(Outlet { stream: Box::new(stream), names: None }),
-            // The terms are a later release's.
-            Err(MachineError::Unsupported(_)) => {
-                Ok(Outlet { stream: self.open_outlet(purpose).await?, names: None })
-            }
-            Err(cause) => Err(cause),
-        }
-    }
-
-    async fn open_lane_beside(&self) -> Result<Box<dyn Lane>> {
-        Pages::open_lane(self).await
-    }
-
     async fn open_inlet(&self) -> Result<Box<dyn Pipe>> {
         self.open_pipe(Call::OpenInlet).await
     }
@@ -438,15 +407,6 @@ impl Streaming for ProcessMachine {
     }
 
     async fn flow(&self) -> Result<Flow> {
-        let flow = async { ask!(self, Call::Flow, Reply::Flow) };
-        flow.await.map_err(RanOn::recognise)
-    }
-
-    async fn slow_down(&self, percent: u8) -> Result<()> {
-        self.perform(Call::SlowDown(percent)).await
-    }
-
-    async fn slice(&self, share: f64) -> Result<()> {
-        self.perform(Call::Slice((share * 1e6).ceil() as u32)).await
+        ask!(self, Call::Flow, Reply::Flow)
     }
 }

@@ -1,4 +1,4 @@
-//! Guests that a release before 0.5.1 started. A daemon does not start beside one.
+//! Guests that a release before 0.6.0 started. A daemon does not start beside one.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::machine::ProcessMachine;
 
-const OLDEST: [u32; 3] = [0, 5, 1];
+const OLDEST: [u32; 3] = [0, 6, 0];
 /// A frozen guest must not keep the daemon down. If it proves old later, it is only left alone.
 const PATIENCE: Duration = Duration::from_secs(2);
 
@@ -20,14 +20,9 @@ pub fn release_of(build: Option<&str>) -> Option<&str> {
     release.split('.').map(|it| it.parse::<u32>().unwrap_or(0)).lt(OLDEST).then_some(release)
 }
 
-/// Whether its VM can only move as one stream.
-pub fn is_legacy(build: Option<&str>) -> bool {
-    build.is_some_and(|it| it.starts_with("0.5."))
-}
-
 pub fn refusal(release: &str) -> MachineError {
     MachineError::Failed(format!(
-        "release {release} started this guest; put its host back on 0.5.1, and move it first"
+        "release {release} started this guest; put its host back on 0.6.0, and move it first"
     ))
 }
 
@@ -49,8 +44,8 @@ pub async fn check(host: &str, machines: &[ProcessMachine]) -> Result<(), Proble
     }
     names.sort();
     Err(Problem::invalid(format!(
-        "a release before 0.5.1 started these guests, which go on running: {}. Move them first: \
-         run 0.5.1 on {host}, move each to a host of 0.5.1 or later, and then upgrade {host}",
+        "a release before 0.6.0 started these guests, which go on running: {}. Move them first: \
+         run 0.6.0 on {host}, move each to a host of 0.6.0 or later, and then upgrade {host}",
         names.join(", ")
     )))
 }
@@ -108,12 +103,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn guests_from_before_0_5_1_are_named_and_no_others() {
+    async fn guests_from_before_0_6_0_are_named_and_no_others() {
         let builds =
-            [("a", "0.2"), ("b", "0.5.0+1f2e3d4c"), ("c", "0.5.1+1f2e3d4c"), ("d", "0.10.0")];
+            [("a", "0.2"), ("b", "0.5.1+1f2e3d4c"), ("c", "0.6.0+1f2e3d4c"), ("d", "0.10.0")];
         let machines = builds.map(|(name, build)| guest(name, build, Duration::ZERO));
         let refusal = check("h", &machines).await.unwrap_err().detail;
-        assert!(refusal.contains(": a (0.2), b (0.5.0). Move them first"), "{refusal}");
+        assert!(refusal.contains(": a (0.2), b (0.5.1). Move them first"), "{refusal}");
         check("h", &machines[2..]).await.unwrap();
     }
 

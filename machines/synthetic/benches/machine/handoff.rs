@@ -22,7 +22,7 @@ pub async fn measure(rig: &Rig) {
             sleep_ms(5).await;
             let switch = async {
                 let hold = attempt.hold().await;
-                guest.pages().unwrap().take_dirty().await.unwrap();
+                guest.pages().take_dirty().await.unwrap();
                 let saved = guest.seal(attempt.attempt, hold, 0).await.unwrap();
                 attempt.destination.arrive(&saved).await.unwrap();
                 order(&attempt.destination, Order::Activate(attempt.attempt)).await.unwrap();

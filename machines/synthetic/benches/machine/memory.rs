@@ -47,7 +47,7 @@ pub async fn measure(rig: &Rig) {
 }
 
 async fn through_lane(guest: &Guest, pages: &[PageNumber], write: bool) -> Duration {
-    let mut lane = guest.pages().unwrap().open_lane().await.unwrap();
+    let mut lane = guest.pages().open_lane().await.unwrap();
     lane.buffer().fill(7);
     let all = async {
         for batch in pages.chunks(LANE_PAGES) {

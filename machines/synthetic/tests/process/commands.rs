@@ -129,5 +129,5 @@ async fn an_idle_guest_still_runs_its_reset() {
     until("another runs", async || guest.status().await.unwrap().state.reboots == 2).await;
     assert_ne!(assert_checksums_agree(&guest).await, before);
     // Each rewrites 1% of 2,048 filled pages.
-    assert!((21..=42).contains(&guest.pages().unwrap().take_dirty().await.unwrap().len()));
+    assert!((21..=42).contains(&guest.pages().take_dirty().await.unwrap().len()));
 }

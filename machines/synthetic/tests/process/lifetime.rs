@@ -22,7 +22,7 @@ async fn a_new_daemon_adopts_guests_and_cuts_off_the_old_one() {
     let old = rig.busy().await;
     let hold = pause(&old).await;
     order(&old, Order::HoldForChecksum).await.unwrap();
-    let mut lane = old.pages().unwrap().open_lane().await.unwrap();
+    let mut lane = old.pages().open_lane().await.unwrap();
     let second = ProcessHypervisor::new(&rig.cluster, "a", PROGRAM, None);
     assert!(second.err().unwrap().to_string().contains("another daemon of host a"));
 
@@ -103,7 +103,7 @@ async fn only_copies_that_nobody_can_need_give_up_their_memory_without_a_daemon(
 async fn a_killed_guest_is_known_to_be_gone() {
     let rig = Rig::new();
     let guest = rig.busy().await;
-    let mut lane = guest.pages().unwrap().open_lane().await.unwrap();
+    let mut lane = guest.pages().open_lane().await.unwrap();
     freeze(&guest).await;
     let (waiting, ()) = tokio::join!(guest.status(), guest.destroy());
     assert!(matches!(waiting, Err(MachineError::Gone)), "{waiting:?}");

@@ -42,8 +42,8 @@ async fn a_missed_or_misplaced_page_stops_the_arrival() {
     let attempt = rig.begin(&rig.running(json!({"fill": 1.0})).await).await;
     let saved = attempt.seal(attempt.hold().await).await;
     let (mut from, mut to) = (
-        attempt.source.pages().unwrap().open_lane().await.unwrap(),
-        attempt.destination.pages().unwrap().open_lane().await.unwrap(),
+        attempt.source.pages().open_lane().await.unwrap(),
+        attempt.destination.pages().open_lane().await.unwrap(),
     );
     from.read(&[7, 8]).await.unwrap();
     to.buffer().copy_from_slice(from.buffer());
@@ -67,7 +67,7 @@ async fn a_missed_or_misplaced_page_stops_the_arrival() {
 async fn a_lane_refuses_pages_that_do_not_fit_and_is_spent_by_a_dropped_call() {
     let rig = Rig::new();
     let guest = rig.busy().await;
-    let mut lane = guest.pages().unwrap().open_lane().await.unwrap();
+    let mut lane = guest.pages().open_lane().await.unwrap();
     for pages in [&[guest.shape().pages()][..], &[0; LANE_PAGES + 1]] {
         assert!(matches!(lane.read(pages).await, Err(MachineError::Invalid(_))));
     }
@@ -118,29 +118,28 @@ async fn the_dirty_limit_slows_only_writes_to_clean_pages_and_ends_with_the_atte
     let rig = Rig::new();
     let workload = json!({"write_rate": "max", "fill": 1.0, "working_set": 1.0, "skew": 0});
     let guest = rig.running(workload).await;
-    assert!(guest.pages().unwrap().limit_dirtying(Some(100)).await.is_err());
+    assert!(guest.pages().limit_dirtying(Some(100)).await.is_err());
     let attempt = rig.begin(&guest).await;
     let before = meter(&guest, false).await.writes;
     until("all is dirty", async || meter(&guest, false).await.writes > before + 200_000).await;
-    guest.pages().unwrap().limit_dirtying(Some(0)).await.unwrap();
+    guest.pages().limit_dirtying(Some(0)).await.unwrap();
     until_every_vcpu_steps(&guest).await;
 
-    guest.pages().unwrap().limit_dirtying(Some(100)).await.unwrap();
+    guest.pages().limit_dirtying(Some(100)).await.unwrap();
     let hold = pause(&guest).await;
-    guest.pages().unwrap().take_dirty().await.unwrap();
+    guest.pages().take_dirty().await.unwrap();
     let began = std::time::Instant::now();
     resume(&guest, hold).await;
     // Longer than the engine may be silent, so pings must keep the limit alive.
     sleep_ms(1500).await;
-    let dirtied = guest.pages().unwrap().take_dirty().await.unwrap().len() as f64;
+    let dirtied = guest.pages().take_dirty().await.unwrap().len() as f64;
     assert!((1.0..=2.0 * (100.0 * began.elapsed().as_secs_f64() + 2.0)).contains(&dirtied));
 
-    guest.pages().unwrap().limit_dirtying(Some(0)).await.unwrap();
+    guest.pages().limit_dirtying(Some(0)).await.unwrap();
     sleep_ms(300).await;
     assert!(meter(&guest, false).await.longest_stall_ms >= 200.0, "naps in a row are one stall");
     order(&guest, Order::Abandon(attempt.attempt)).await.unwrap();
-    until("it is free", async || guest.pages().unwrap().take_dirty().await.unwrap().len() > 2000)
-        .await;
+    until("it is free", async || guest.pages().take_dirty().await.unwrap().len() > 2000).await;
 }
 
 #[tokio::test]
@@ -149,9 +148,9 @@ async fn a_dirty_limit_keeps_no_reboot_waiting_for_long() {
     let guest = rig.busy().await;
     let _attempt = rig.begin(&guest).await;
     // Under this limit no reset's pages are ever paid for.
-    guest.pages().unwrap().limit_dirtying(Some(0)).await.unwrap();
+    guest.pages().limit_dirtying(Some(0)).await.unwrap();
     for reboots in 1..=3 {
-        guest.pages().unwrap().take_dirty().await.unwrap();
+        guest.pages().take_dirty().await.unwrap();
         submit(&guest, Command::Reboot).await.unwrap();
         let reset = until("it has reset", async || meter(&guest, false).await.reboots == reboots);
         let waited = tokio::time::timeout(std::time::Duration::from_secs(5), reset).await;

@@ -61,7 +61,7 @@ async fn a_guest_of_version_1_moves_on_only_without_a_swap_that_its_own_checksum
     let ticket = Ticket { attempt, from: "a".into(), to: "b".into(), generation: 0 };
     let guest = rig.launch(&shape(2, 1), Origin::Incoming(ticket)).await.unwrap();
     let place = async |guest: &Guest, pages: [u32; 2]| {
-        let mut lane = guest.pages().unwrap().open_lane().await.unwrap();
+        let mut lane = guest.pages().open_lane().await.unwrap();
         let floats = [1f32, 2.0].map(|it| it.to_le_bytes().repeat(PAGE_BYTES / 4)).concat();
         lane.buffer()[..floats.len()].copy_from_slice(&floats);
         lane.write(&pages, &[]).await.unwrap();

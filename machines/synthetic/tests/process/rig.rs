@@ -109,7 +109,7 @@ impl Rig {
     /// Begins an attempt, and copies all memory once.
     pub async fn begin(&self, source: &Guest) -> Move {
         let attempt = self.prepare(source).await;
-        source.pages().unwrap().take_dirty().await.unwrap();
+        source.pages().take_dirty().await.unwrap();
         attempt.copy(&(0..source.shape().pages()).collect::<Vec<_>>()).await;
         attempt
     }
@@ -125,8 +125,8 @@ pub struct Move {
 
 impl Move {
     pub async fn copy(&self, pages: &[PageNumber]) {
-        let mut from = self.source.pages().unwrap().open_lane().await.unwrap();
-        let mut to = self.destination.pages().unwrap().open_lane().await.unwrap();
+        let mut from = self.source.pages().open_lane().await.unwrap();
+        let mut to = self.destination.pages().open_lane().await.unwrap();
         for batch in pages.chunks(LANE_PAGES) {
             let mut is_zero = from.read(batch).await.unwrap().into_iter();
             let (zeroed, full): (Vec<_>, Vec<_>) =
@@ -141,7 +141,7 @@ impl Move {
     }
 
     pub async fn seal(&self, hold: Epoch) -> Saved {
-        self.copy(&self.source.pages().unwrap().take_dirty().await.unwrap()).await;
+        self.copy(&self.source.pages().take_dirty().await.unwrap()).await;
         let ahead = self.source.save_ahead(0).await.unwrap();
         self.destination.load_ahead(&ahead.bytes).await.unwrap();
         self.source.seal(self.attempt, hold, ahead.next).await.unwrap()
@@ -215,7 +215,7 @@ pub async fn meter(guest: &Guest, restart: bool) -> Meter {
 }
 
 pub async fn read_pages(guest: &Guest) -> Vec<[u8; PAGE_BYTES]> {
-    let (mut lane, mut pages) = (guest.pages().unwrap().open_lane().await.unwrap(), Vec::new());
+    let (mut lane, mut pages) = (guest.pages().open_lane().await.unwrap(), Vec::new());
     for batch in (0..guest.shape().pages()).collect::<Vec<_>>().chunks(LANE_PAGES) {
         let is_zero = lane.read(batch).await.unwrap();
         let mut slots = lane.buffer().as_chunks().0.iter();

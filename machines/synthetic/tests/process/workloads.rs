@@ -75,8 +75,8 @@ async fn a_write_changes_write_bytes_and_the_log_names_exactly_the_changed_pages
         offsets.insert(differing[0]);
         lengths.push(differing[differing.len() - 1] - differing[0] + 1);
     }
-    assert_eq!(guest.pages().unwrap().take_dirty().await.unwrap(), changed);
-    assert!(guest.pages().unwrap().take_dirty().await.unwrap().is_empty());
+    assert_eq!(guest.pages().take_dirty().await.unwrap(), changed);
+    assert!(guest.pages().take_dirty().await.unwrap().is_empty());
     lengths.sort();
     assert!(lengths[lengths.len() / 2] == 13 && offsets.len() > 5, "{lengths:?} at {offsets:?}");
 }
@@ -89,7 +89,7 @@ async fn the_working_set_is_scattered_among_the_filled_pages() {
         .await;
     until("all are written", async || meter(&guest, false).await.writes > 30_000).await;
     pause(&guest).await;
-    let dirty = guest.pages().unwrap().take_dirty().await.unwrap();
+    let dirty = guest.pages().take_dirty().await.unwrap();
     assert_eq!(dirty.len(), 512);
     assert_eq!(dirty.iter().map(|page| page / 256).collect::<BTreeSet<_>>().len(), 16);
     assert_eq!(
@@ -106,8 +106,8 @@ async fn skew_makes_few_pages_hot_and_drift_moves_them() {
     let (still, drifting) =
         (rig.running(workload(None)).await, rig.running(workload(Some("2ms"))).await);
     until("both have written", async || meter(&drifting, false).await.writes > 3000).await;
-    assert!((1..10).contains(&still.pages().unwrap().take_dirty().await.unwrap().len()));
-    assert!(drifting.pages().unwrap().take_dirty().await.unwrap().len() >= 10);
+    assert!((1..10).contains(&still.pages().take_dirty().await.unwrap().len()));
+    assert!(drifting.pages().take_dirty().await.unwrap().len() >= 10);
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ fn time_to_compare(memory_bytes: u64) -> Duration {
 impl Part {
     /// Of a source whose log is the kernel's.
     fn devices(&self) -> Option<&dyn Devices> {
-        self.copy.machine.pages().ok()?.devices().filter(|_| self.side() == Side::Source)
+        self.copy.machine.pages().devices().filter(|_| self.side() == Side::Source)
     }
 }
 

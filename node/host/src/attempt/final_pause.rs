@@ -109,7 +109,7 @@ impl<'a> Tries<'a> {
     }
 
     /// Counts a try, whose guest is about to be held.
-    pub fn begin(&self, outbound: &Outbound, stopwatch: &Stopwatch) -> Terms {
+    fn begin(&self, outbound: &Outbound, stopwatch: &Stopwatch) -> Terms {
         let Self { part, plan, .. } = self;
         part.trace.note_overrun(true);
         part.trace.progress.lock().final_pauses += 1;
@@ -121,7 +121,7 @@ impl<'a> Tries<'a> {
     }
 
     /// None if the guest was too slow to stop, and may be tried again.
-    pub async fn hold(
+    async fn hold(
         &self,
         stopwatch: &Stopwatch,
         patience: Duration,
@@ -151,7 +151,7 @@ impl<'a> Tries<'a> {
     }
 
     /// Ends a try that has sent nothing, even one whose hold was never answered.
-    pub async fn miss_the_stop(
+    async fn miss_the_stop(
         &mut self,
         outbound: &Outbound,
         stopwatch: &Stopwatch,

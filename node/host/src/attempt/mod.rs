@@ -17,7 +17,6 @@ mod reopening;
 mod rest;
 mod source;
 mod speak;
-mod stream_pause;
 mod switch_over;
 mod trace;
 mod way_out;

@@ -55,7 +55,6 @@ impl Tries<'_> {
             refreshed.or(Err(MachineError::Silent))??;
             Ok::<_, Failure>(stopped)
         };
-        // A process of 0.5.1 does not know the order.
         let Ok(stopped) = go_on.await else {
             _ = part.trace.shortfall.set(Shortfall::Overrun);
             part.fail(overrun);
@@ -101,7 +100,7 @@ impl Host {
         let machine = &part.copy.machine;
         machine.order(&Order::Reopen(part.id()), FORGETS_WITHIN).await?;
         self.set_tenure(&part.copy, Tenure::Incoming(part.attempt().ticket.clone()));
-        let lost = machine.pages()?.reopen().await?;
+        let lost = machine.pages().reopen().await?;
         part.note_reopened();
         inbound.reopened(lost);
         Ok(())

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::final_pause::{FinalPause, Tries};
 use super::label::Label;
-use super::{Failure, Part, Step, stream_pause};
+use super::{Failure, Part, Step};
 use crate::{Host, shutdown_for_move};
 
 const CLEAR_AGAIN_AFTER: Duration = Duration::from_millis(50);
@@ -44,12 +44,10 @@ struct Clearance {
 
 impl Failure {
     fn shortfall(&self) -> Option<Shortfall> {
-        use TransferError::{Blackout, Deadline, MinProgress, Outrun, TooFar};
+        use TransferError::{Blackout, Deadline, MinProgress, TooFar};
         Some(match self {
             Self::Transfer(
-                Blackout { blackout: needed, .. }
-                | MinProgress { blackout: needed, .. }
-                | Outrun { needed, .. },
+                Blackout { blackout: needed, .. } | MinProgress { blackout: needed, .. },
             ) => Shortfall::Writes(*needed),
             Self::Transfer(TooFar { needed, .. }) => Shortfall::Distance(*needed),
             Self::Transfer(Deadline { .. }) | Self::Deadline => Shortfall::Deadline,
@@ -203,13 +201,8 @@ impl Host {
             self.begin_copy(part, tries.plan).await?;
         }
         loop {
-            let converged = self.converge(part, outbound, clearance, tries.next_at()).await;
-            let no_captures = converged.map_err(|it| stream_pause::explain(tries, it))?;
-            let pause = match part.copy.machine.pages().is_err() {
-                true => stream_pause::try_once(tries, outbound).await?,
-                false => tries.try_once(outbound).await?,
-            };
-            if let Some(pause) = pause {
+            let no_captures = self.converge(part, outbound, clearance, tries.next_at()).await?;
+            if let Some(pause) = tries.try_once(outbound).await? {
                 return Ok((pause, no_captures));
             }
         }

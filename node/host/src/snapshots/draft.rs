@@ -165,14 +165,12 @@ impl Draft<'_> {
         let header = Header { shape: machine.shape().clone(), epoch, saved, request_id, rescue };
         let pages = header.shape.pages();
         let queue = Queue {
-            chunks: self.start_writing(machine.pages().ok().filter(|_| !is_stream), header),
+            chunks: self.start_writing((!is_stream).then(|| machine.pages()), header),
             patience,
         };
         match machine.memory() {
             Memory::Pages(memory) => self.read_pages(memory, pages, queue).await,
-            Memory::Stream(memory) | Memory::Both(_, memory) => {
-                self.read_stream(memory, queue).await
-            }
+            Memory::Both(_, memory) => self.read_stream(memory, queue).await,
         }
     }
 

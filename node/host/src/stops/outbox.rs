@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{Ability, Neighbour, StopsCopy, StopsVersion, most_of};
+use stillpoint_protocol::{Neighbour, StopsCopy, StopsVersion, most_of};
 use stillpoint_runstate::DeliveryId;
 use tokio::time::Instant;
 
@@ -219,8 +219,7 @@ impl Outbox {
     /// Unless the rest is due, it looks only at the copies that were urged. None ends the sending.
     pub fn next_for(&mut self, host: &str, shelf: &Shelf, from: &str) -> Option<Parcel> {
         let listed = self.listed.iter().find(|it| it.name == host);
-        let able = listed.filter(|it| it.release.is_some_and(|it| it.can(Ability::PatchStops)));
-        let (able_boot, link) = (able.map(|it| it.boot), self.link(host));
+        let (able_boot, link) = (listed.map(|it| it.boot), self.link(host));
         let takes_patches = able_boot == Some(link.boot);
         if !takes_patches {
             link.bases.clear();

@@ -194,7 +194,7 @@ impl Inbound {
         }
         let mut fence = self.fence.write().await;
         if let Some(pages) = greeting.filled_pages.filter(|_| fence.generation == 0) {
-            ask(self.machine.pages()?.expect_pages(pages)).await?;
+            ask(self.machine.pages().expect_pages(pages)).await?;
         }
         fence.generation = fence.generation.max(greeting.generation);
         fence.check(greeting.generation)

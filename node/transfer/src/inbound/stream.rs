@@ -179,7 +179,7 @@ impl Receiver<'_> {
 
     async fn open_lane(&mut self) -> Result<Box<dyn Lane>> {
         let machine = &self.inbound.machine;
-        within(ABANDONED, async { machine.open_lane().await.map_err(lane_refused) }).await
+        within(ABANDONED, async { machine.pages().open_lane().await.map_err(lane_refused) }).await
     }
 
     /// A disk that is slow to take a piece must not pass for a lost link.

@@ -26,7 +26,7 @@ const SLOWER_WHILE_RUNNING: u32 = 2;
 pub type TrustsLog = Arc<dyn Fn() -> bool + Send + Sync>;
 
 pub(super) fn of(shared: &Shared) -> Option<&dyn Devices> {
-    shared.machine.pages().ok()?.devices()
+    shared.machine.pages().devices()
 }
 
 /// The least time between two readings of the log, if the last `took` so long.

@@ -4,7 +4,6 @@ mod devices;
 mod distance;
 mod gauge;
 mod lag;
-mod legacy;
 mod outlet;
 mod prospects;
 mod rounds;
@@ -19,7 +18,6 @@ mod turns;
 use std::sync::Arc;
 use std::time::Duration;
 
-use legacy::passes;
 use parking_lot::Mutex;
 use prospects::Prospects;
 use rounds::{Clearance, Rounds};
@@ -63,7 +61,6 @@ pub struct Outbound {
     /// The last moment at which the final pause may begin.
     pause_by: Instant,
     deadline: Instant,
-    stalled_for: Duration,
 }
 
 impl Outbound {
@@ -115,7 +112,6 @@ impl Outbound {
             min_progress,
             pause_by,
             deadline,
-            stalled_for: Duration::ZERO,
         }
     }
 
@@ -150,19 +146,12 @@ impl Outbound {
             clearance.send_replace(Clearance::Given);
             Ok(value)
         };
-        let copy = async {
-            if rounds.shared.is_streaming() {
-                let (limit, share) = (self.max_blackout, self.min_progress);
-                return passes::until_ready(&mut rounds, clearance.subscribe(), limit, share).await;
-            }
-            self.copy_until_ready(&mut rounds, clearance.subscribe()).await.map(|()| Duration::ZERO)
-        };
+        let copy = self.copy_until_ready(&mut rounds, clearance.subscribe());
         let both = async { tokio::try_join!(biased; copy, prepare) };
         match timeout_at(self.pause_by, both).await {
             Ok(Err(cause)) => Err(cause),
-            Ok(Ok((stalled_for, value))) if Instant::now() <= self.pause_by => {
+            Ok(Ok(((), value))) if Instant::now() <= self.pause_by => {
                 side::count_as_blackout(rounds.side.flow.first_stall, &mut shared.progress.lock());
-                self.stalled_for = stalled_for;
                 self.rounds = Some(rounds);
                 Ok(value)
             }
@@ -176,32 +165,12 @@ impl Outbound {
         }
     }
 
-    /// How long the copy had kept the guest from running when [`converge`](Self::converge) returned.
-    pub fn stalled_for(&self) -> Duration {
-        self.stalled_for
-    }
-
-    /// Whether the hold that the caller has just taken should be lifted, since the rest of a
-    /// machine's own stream would take longer than `left`. If so, [`converge`](Self::converge) again.
-    pub async fn would_overrun(&mut self, left: Duration) -> Result<bool> {
-        let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
-        let would = passes::would_overrun(&mut rounds, left).await?;
-        self.rounds = Some(rounds);
-        Ok(would)
-    }
-
     /// Returns once the destination has all of the guest's memory. The caller holds the guest.
     pub async fn send_last_pages(&mut self) -> Result<()> {
         let mut rounds = self.rounds.take().ok_or(TransferError::Stopped)?;
         rounds.note_throttle(None);
         rounds.shared.state.lock().answers.1 = Duration::ZERO;
-        let last = async {
-            match rounds.shared.is_streaming() {
-                true => passes::finish(&mut rounds).await,
-                false => rounds.last().await,
-            }
-        };
-        let sent = timeout_at(self.deadline, last).await;
+        let sent = timeout_at(self.deadline, rounds.last()).await;
         sent.map_err(|_| TransferError::Late("the last pages to land"))??;
         self.rounds = Some(rounds);
         Ok(())
@@ -247,8 +216,7 @@ impl Outbound {
 
     /// Whether [`reopen`](Self::reopen) may follow the next seal.
     pub fn can_reopen(&self) -> bool {
-        let can = |it: &Rounds| !it.shared.is_streaming() && it.shared.state.lock().can_reopen;
-        self.rounds.as_ref().is_some_and(can)
+        self.rounds.as_ref().is_some_and(|it| it.shared.state.lock().can_reopen)
     }
 
     /// In place of [`go`](Self::go), for a guest that has gone on from the state that was handed over.

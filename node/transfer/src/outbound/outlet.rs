@@ -11,7 +11,6 @@ use stillpoint_precopy::Urgency;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::legacy::Named;
 use super::rounds::Rounds;
 use super::shared::{Shared, Work};
 use crate::error::Result;
@@ -28,13 +27,14 @@ const LEAST_TAIL_BYTES: u64 = 16 << 10;
 const IDLE_BYTES: usize = 4096;
 const IDLE_REST: Duration = Duration::from_millis(1);
 const GATHER_FOR: Duration = Duration::from_millis(2);
-pub(super) const LONG_REST: Duration = Duration::from_millis(20);
+/// How often a packer that is not needed looks whether that has changed.
+const SPARE_FOR: Duration = Duration::from_millis(200);
 /// A machine that is read, and writes nothing for so long, is what its copy waits for.
 const DRY_AFTER: Duration = Duration::from_millis(500);
 
 /// A thread that packs with Zstandard fills so much of a link.
-pub(super) const ZSTD_BYTES_S: u64 = 110_000_000;
-pub(super) const MOST_PACKERS: u64 = 4;
+const ZSTD_BYTES_S: u64 = 110_000_000;
+const MOST_PACKERS: u64 = 4;
 const LZ4_PACKERS: u64 = 2;
 
 #[derive(Default)]
@@ -45,10 +45,6 @@ pub(super) struct Outlet {
     /// These wake the packer whose turn it is to read.
     room: Notify,
     hurried: Notify,
-    /// Wakes a stream for named pages.
-    pub(super) has_pages: Notify,
-    /// Wakes the reader of names.
-    pub(super) landed: Notify,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -60,8 +56,6 @@ pub(super) enum Pace {
     FlatOut,
     /// The guest may be stopped at any moment.
     Short,
-    /// It only keeps up with the guest. A machine that is not read at all may stall.
-    Resting,
 }
 
 #[derive(Default)]
@@ -74,11 +68,6 @@ pub(super) struct Reel {
     pub(super) confirmed_offset: u64,
     /// Pieces from here on wait, since they would not go with the state that is being handed over.
     held_from: Option<u64>,
-    /// None before the first name.
-    pub(super) named: Option<Named>,
-    /// These count named pages too.
-    pub read_bytes: u64,
-    pub confirmed_bytes: u64,
     confirmed_at: Option<Instant>,
     /// The rate of confirmations.
     pub bytes_s: u64,
@@ -95,29 +84,10 @@ pub(super) struct Piece {
 }
 
 impl Reel {
-    /// The machine's stream has ended or failed, and the destination has all that there was.
-    pub fn is_spent(&self) -> bool {
-        self.has_ended && self.unconfirmed.is_empty()
-    }
-
-    /// The destination has all that the machine has written so far.
-    pub fn has_caught_up(&self) -> bool {
-        self.confirmed_bytes > 0 && self.unconfirmed.is_empty() && self.have_pages_landed()
-    }
-
-    pub(super) fn have_pages_landed(&self) -> bool {
-        self.named.as_ref().is_none_or(|named| named.queue.has_landed())
-    }
-
-    pub(super) fn note_confirmed(&mut self, bytes: u64) {
-        self.confirmed_bytes += bytes;
-        self.confirmed_at = Some(Instant::now());
-    }
-
     /// The link has nothing to carry, since the machine has not begun its stream or does not go on.
     pub fn has_run_dry(&self) -> bool {
         let is_quiet = self.confirmed_at.is_none_or(|at| at.elapsed() >= DRY_AFTER);
-        !self.has_ended && self.unconfirmed.is_empty() && self.have_pages_landed() && is_quiet
+        !self.has_ended && self.unconfirmed.is_empty() && is_quiet
     }
 
     fn take(&mut self) -> Option<Work> {
@@ -153,10 +123,7 @@ pub(super) fn carry(rounds: &mut Rounds, stream: Arc<dyn Pipe>, is_long: bool) {
     }
 }
 
-pub(super) fn run(
-    shared: &Arc<Shared>,
-    work: impl Future<Output = Result<()>> + Send + 'static,
-) -> Runner {
+fn run(shared: &Arc<Shared>, work: impl Future<Output = Result<()>> + Send + 'static) -> Runner {
     let shared = shared.clone();
     Runner::start(shared.link.has_threads(), async move {
         if let Err(cause) = work.await {
@@ -192,7 +159,7 @@ impl Outlet {
         loop {
             let (method, packers) = packers(shared);
             if index >= packers {
-                tokio::time::sleep(10 * LONG_REST).await;
+                tokio::time::sleep(SPARE_FOR).await;
                 continue;
             }
             let read = self.read(shared, &**pipe.lock().await, packers, &mut plain).await?;
@@ -226,8 +193,7 @@ impl Outlet {
                 let is_full = reel.read_offset - reel.confirmed_offset >= tail + in_transit;
                 match reel.pace {
                     _ if (reel.unconfirmed.len() - reel.taken) as u64 > packers + 1 => {}
-                    Pace::Short | Pace::Resting if is_full => {}
-                    Pace::Resting => break Some(LONG_REST),
+                    Pace::Short if is_full => {}
                     Pace::Short if reel.is_idle => break Some(IDLE_REST),
                     _ => break None,
                 }
@@ -254,7 +220,6 @@ impl Outlet {
             return Ok(None);
         }
         reel.read_offset += length as u64;
-        reel.read_bytes += length as u64;
         reel.unconfirmed.push_back(Piece { offset, length, packed: None });
         Ok(Some(offset))
     }
@@ -266,7 +231,7 @@ impl Outlet {
                 self.room.notify_one();
                 return work;
             }
-            if self.reel.lock().have_pages_landed() {
+            {
                 let state = &mut *shared.state.lock();
                 if state.backlog.left_in_round() == 0 {
                     state.carried.note_idle();
@@ -276,17 +241,15 @@ impl Outlet {
         }
     }
 
-    /// The oldest piece has landed. Returns whether that is news to the copy.
-    pub fn confirm(&self) -> bool {
+    /// The oldest piece has landed.
+    pub fn confirm(&self) {
         let mut reel = self.reel.lock();
         if let Some(piece) = reel.unconfirmed.pop_front() {
             reel.taken -= 1;
             reel.confirmed_offset += piece.length as u64;
-            reel.note_confirmed(piece.length as u64);
+            reel.confirmed_at = Some(Instant::now());
         }
-        self.note_landing(&reel);
         self.room.notify_one();
-        reel.is_spent() || reel.named.is_none()
     }
 
     /// None lets all pieces go again.
@@ -299,17 +262,11 @@ impl Outlet {
         self.reel.lock().pace = Pace::FlatOut;
         self.hurried.notify_one();
         self.room.notify_one();
-        self.has_pages.notify_one();
     }
 
     /// Call it only once the stream has ended.
     pub fn link_lost(&self) {
-        let reel = &mut *self.reel.lock();
-        reel.taken = 0;
-        if let Some(named) = &mut reel.named {
-            named.queue.link_lost();
-            reel.read_bytes -= std::mem::take(&mut named.unconfirmed_bytes);
-        }
+        self.reel.lock().taken = 0;
     }
 }
 

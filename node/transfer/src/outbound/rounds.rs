@@ -14,7 +14,6 @@ use tokio::time::{Instant, timeout_at};
 
 use super::devices::{self, TrustsLog};
 use super::gauge::Gauge;
-use super::legacy::passes::Follower;
 use super::prospects::Prospects;
 use super::shared::{Shared, State};
 use super::side::{self, Side};
@@ -47,7 +46,6 @@ pub(super) struct Rounds {
     pub streams: Streams,
     /// They read a machine's own stream.
     pub packers: Vec<Runner>,
-    pub follower: Option<Follower>,
     pub side: Side,
     pub trusts_log: TrustsLog,
     /// Why the last try at a guest that writes too fast was given up.
@@ -80,7 +78,6 @@ impl Rounds {
             shared,
             streams: Streams::default(),
             packers: Vec::new(),
-            follower: None,
             side: Side::default(),
             trusts_log: Arc::new(|| true),
             outrun: None,
@@ -104,8 +101,8 @@ impl Rounds {
         if !std::mem::replace(&mut self.has_begun, true) {
             let machine = self.shared.machine.clone();
             // Clear, then copy. What was written before says little about what is hot now.
-            ask(machine.pages()?.take_dirty()).await?;
-            let bitmap = ask(machine.pages()?.ever_written()).await?;
+            ask(machine.pages().take_dirty()).await?;
+            let bitmap = ask(machine.pages().ever_written()).await?;
             {
                 let mut state = self.shared.state.lock();
                 if state.pages == 0 {
@@ -150,16 +147,6 @@ impl Rounds {
         self.cursor = ahead.next;
         let pages = self.shared.state.lock().confirmed_pages - confirmed_before;
         Ok((pages + state_pages, began.elapsed()))
-    }
-
-    /// Sends the state that has been saved so far, and no pages.
-    pub async fn send_ahead(&mut self) -> Result<()> {
-        let ahead = ask(self.shared.machine.save_ahead(self.cursor)).await?;
-        let cargo = Cargo::Ahead { bytes: state_length(&ahead.bytes)? };
-        self.begin_round(|state| state.post(cargo, ahead.bytes.into()));
-        self.finish_round(false).await?;
-        self.cursor = ahead.next;
-        Ok(())
     }
 
     /// Reads the dirty log, and returns the state that the next round is to carry.
@@ -422,7 +409,7 @@ impl Rounds {
 
     async fn harvest(&mut self) -> Result<()> {
         let began = Instant::now();
-        let dirty = ask(self.shared.machine.pages()?.take_dirty()).await?;
+        let dirty = ask(self.shared.machine.pages().take_dirty()).await?;
         self.least_rest = devices::rest_after(&self.shared, began.elapsed());
         side::look(self).await?;
         if self.policy.wants_strides() && self.shared.state.lock().urgency != Urgency::FinalPause {
@@ -506,7 +493,7 @@ impl Rounds {
     async fn set_limit(&mut self, limit: Option<u32>) -> Result<()> {
         let before = std::mem::replace(&mut self.limit, limit);
         if before != limit {
-            let pages = self.shared.machine.pages()?;
+            let pages = self.shared.machine.pages();
             ask(async {
                 if before.is_none() {
                     pages.respect_blackout(self.prospects.longest_pause).await;
@@ -534,9 +521,6 @@ impl Rounds {
         progress.link_retries = self.streams.retries();
         progress.source_lag_ms = state.lag.source.as_millis() as u64;
         progress.destination_lag_ms = state.lag.destination.as_millis() as u64;
-        if self.shared.is_streaming() {
-            return;
-        }
         let (shape, is_early) = (self.shared.machine.shape(), state.pages == 0);
         self.gauge.show(&mut progress, if is_early { shape.pages() } else { state.backlog.owed() });
         progress.rounds = if is_early { 0 } else { state.backlog.round() };

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::{Phase, Progress};
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Machine, Memory};
+use stillpoint_machine::Machine;
 use stillpoint_precopy::{Backlog, Claim, Layout, Page, Urgency};
 use stillpoint_protocol::{Network, Peer};
 use stillpoint_runstate::AttemptId;
@@ -109,14 +109,9 @@ pub(super) enum Work {
 }
 
 impl Shared {
-    /// A VM's, whether or not its memory is in it.
+    /// A VM's side stream.
     pub fn has_stream(&self) -> bool {
         self.machine.streaming().is_ok()
-    }
-
-    /// Whether its memory is.
-    pub fn is_streaming(&self) -> bool {
-        matches!(self.machine.memory(), Memory::Stream(_))
     }
 
     /// The rate that the copy can expect, if anything is known to limit it.
@@ -253,7 +248,7 @@ impl Shared {
                 let work = state
                     .take_parcel()
                     .or_else(|| wait.is_zero().then(|| state.take_pages(&layout))?);
-                if work.is_none() && !self.is_streaming() && !has_pieces {
+                if work.is_none() && !has_pieces {
                     state.carried.note_idle();
                 }
                 let has_more = state.backlog.waiting() > 0 && !state.is_probing;

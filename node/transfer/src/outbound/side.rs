@@ -68,7 +68,7 @@ pub(super) async fn open(rounds: &mut Rounds, limit: Duration, min_progress: f64
         }
         sleep(rest_since(began)).await;
         rounds.wait_until(|state| state.failure.is_none(), false).await?;
-        let pages = shared.outlet.reel.lock().confirmed_bytes / PAGE_BYTES as u64;
+        let pages = shared.outlet.reel.lock().confirmed_offset / PAGE_BYTES as u64;
         let (then, before) = std::mem::replace(&mut measured, (Instant::now(), pages));
         let (elapsed, confirmed) = (then.elapsed(), pages - before);
         rounds.gauge.add(Sample { elapsed, confirmed, ..Sample::default() });

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Buf;
 use parking_lot::Mutex;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Lane, MachineError, Memory};
+use stillpoint_machine::{Lane, MachineError};
 use stillpoint_precopy::{Claim, HANDSHAKE_BYTES, Packets, Urgency};
 use stillpoint_protocol::Stream;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
@@ -63,11 +63,9 @@ pub(super) async fn run(shared: &Shared, generation: u32, rank: &OnceLock<usize>
     shared.link.outgoing.admit(claim, &alarm).await;
     let is_sealed = shared.state.lock().is_sealed;
     let open_lane = async {
-        match shared.machine.memory() {
-            Memory::Pages(pages) | Memory::Both(pages, _) if !is_sealed => {
-                pages.open_lane().await.map(Some).map_err(lane_refused)
-            }
-            _ => Ok(None),
+        match is_sealed {
+            true => Ok(None),
+            false => shared.machine.pages().open_lane().await.map(Some).map_err(lane_refused),
         }
     };
     let open = async { tokio::try_join!(biased; dial(shared, generation), open_lane) };
@@ -179,13 +177,12 @@ async fn listen(
                 let (cargo, sent_at) = window.cargoes.lock().pop_front().ok_or_else(unexpected)?;
                 *window.shrank_at.lock() = Some(Instant::now());
                 shared.state.lock().has_landed = true;
-                if !matches!(&cargo, Cargo::Pages(batch) if shared.outlet.confirm_pages(batch)) {
-                    shared.settle(|state| {
-                        state.takes_turns = reply == Reply::LandedInTurn;
-                        state.confirm(&cargo, sent_at.elapsed());
-                    });
-                }
-                if matches!(cargo, Cargo::Stream { .. }) && shared.outlet.confirm() {
+                shared.settle(|state| {
+                    state.takes_turns = reply == Reply::LandedInTurn;
+                    state.confirm(&cargo, sent_at.elapsed());
+                });
+                if matches!(cargo, Cargo::Stream { .. }) {
+                    shared.outlet.confirm();
                     shared.news.notify_one();
                 }
                 window.shrank.notify_one();
@@ -215,7 +212,7 @@ impl Sender<'_> {
         index: usize,
     ) -> Result<Infallible> {
         let (shared, window, mut packed) = (self.shared, self.window, Vec::new());
-        let (is_streaming, mut had_pages) = (shared.is_streaming(), false);
+        let mut had_pages = false;
         loop {
             while index >= shared.layout().streams {
                 self.ping_until(sleep(SPARE_FOR)).await?;
@@ -228,7 +225,6 @@ impl Sender<'_> {
                     biased;
                     piece = outlet.next_piece(shared), if has_pieces && had_pages => piece,
                     work = shared.next_work() => work,
-                    pages = outlet.next_pages(shared), if is_streaming => pages,
                     piece = outlet.next_piece(shared), if has_pieces && !had_pages => piece,
                 }
             };
@@ -241,7 +237,8 @@ impl Sender<'_> {
                     self.worked = (self.wrote_at, true);
                 }
                 Work::Pages(pages) => {
-                    let open = async { shared.machine.open_lane().await.map_err(lane_refused) };
+                    let open =
+                        async { shared.machine.pages().open_lane().await.map_err(lane_refused) };
                     let lane = match &mut lane {
                         Some(lane) => lane,
                         none => none.insert(self.ping_until(within(SILENCE * 2, open)).await??),
@@ -251,9 +248,7 @@ impl Sender<'_> {
                         let cause = "the guest answered for other pages than were read";
                         return Err(MachineError::Failed(cause.into()).into());
                     }
-                    let batch = outlet.note_read(&pages, &is_zero).unwrap_or_else(|| {
-                        shared.settle(|state| state.backlog.note_read(&pages, &is_zero))
-                    });
+                    let batch = shared.settle(|state| state.backlog.note_read(&pages, &is_zero));
                     if !batch.is_empty() {
                         let cargo = Cargo::Pages(batch);
                         let bytes = &lane.buffer()[..cargo.bytes()];
@@ -341,11 +336,10 @@ impl Sender<'_> {
         }
         let waited = self.wrote_at - worked_at;
         let is_clear = self.shared.link.is_clear();
-        let has_names = !self.shared.outlet.reel.lock().have_pages_landed();
         let (layout, state) = (self.shared.layout(), self.shared.state.lock());
         let gap = match state.urgency {
             // The next batch will follow, once the link has carried the two that it may have.
-            Urgency::Bulk if state.backlog.waiting() > 0 || has_names => {
+            Urgency::Bulk if state.backlog.waiting() > 0 => {
                 PAD_AFTER.1.max(waited / 2).max(layout.time_for(2 * layout.batch_pages as u64))
             }
             // A late answer there means a busy host, which pings would only slow.

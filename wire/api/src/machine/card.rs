@@ -39,17 +39,6 @@ impl VmNic {
         self.queues.map_or(1, usize::from)
     }
 
-    /// What release 0.5.1 cannot read of it, in an operator's words.
-    pub(super) fn keys_of_0_6(&self) -> Option<&'static str> {
-        let keys = [
-            (self.is_hooks(), "a hook's card"),
-            (self.mtu.is_some(), "a card's mtu"),
-            (self.queues.is_some(), "a card's queues"),
-            (self.mac_filter == Some(true), "a card's mac_filter"),
-        ];
-        keys.into_iter().find_map(|(is_used, key)| is_used.then_some(key))
-    }
-
     pub(super) fn check(&self) -> Result<(), Problem> {
         let data_bytes: usize = self.hook_data.iter().map(|text| text.len() + 1).sum();
         let rules = [

@@ -36,8 +36,6 @@ const FAMILIES: [&str; 18] = [
     "qemu64",
 ];
 const MAX_BYTES: usize = 4095;
-/// Release 0.5.1 reads no longer text.
-pub(super) const EARLIER_MAX_BYTES: usize = 1023;
 const VENDOR: &str = "vendor";
 
 #[derive(Default)]

@@ -29,7 +29,7 @@ impl Controller {
         let is_due = {
             let view = self.store.view();
             self.remember_upgrade(&view);
-            !view.is_upgraded() && self.may_upgrade(&view)
+            !view.has_newest_format() && self.may_upgrade(&view)
         };
         if is_due {
             found.prepared = Some(self.store.shut_out_older().await?);
@@ -39,7 +39,7 @@ impl Controller {
 
     fn may_upgrade(&self, view: &View) -> bool {
         self.config.upgrade != Upgrade::Never
-            && view.older_controllers().all(|address| address == self.config.address)
+            && view.controllers_below(FORMAT).all(|address| address == self.config.address)
     }
 
     /// A lost or restored ledger does not show that its cluster has been upgraded.
@@ -68,7 +68,7 @@ pub fn check_is_not_stale(view: &View, known: &KnownHosts) -> Result<(), String>
 /// Raises the format if this incarnation is prepared.
 pub fn write_format(edit: &mut Edit, found: &Preparation) {
     let view = edit.view;
-    let is_raised = !view.is_upgraded() && found.prepared == Some(view.incarnation);
+    let is_raised = !view.has_newest_format() && found.prepared == Some(view.incarnation);
     if is_raised || view.format.is_none() {
         let version = if is_raised { FORMAT } else { SHARED_FORMAT };
         edit.put(Key::Format, &Format { version });

@@ -19,6 +19,8 @@ use tokio::time::{sleep, timeout};
 use super::*;
 use crate::{ControllerConfig, until_older_controller_is_found};
 
+const OF_0_5_1: &str = r#"{"boot":1,"format":3,"release":[0,5,1]}"#;
+const OF_0_6_0: &str = r#"{"boot":1,"format":3,"release":[0,6,0]}"#;
 const SECOND: Duration = Duration::from_secs(1);
 
 struct NoHosts;
@@ -95,8 +97,12 @@ impl Cluster {
     }
 
     async fn run_older_for(&self, seconds: u32) {
+        self.run_for(seconds, r#"{"boot":1}"#).await;
+    }
+
+    async fn run_for(&self, seconds: u32, record: &str) {
         for _ in 0..seconds * 2 {
-            self.write("member/old", r#"{"boot":1}"#).await;
+            self.write("member/old", record).await;
             sleep(SECOND / 2).await;
         }
     }
@@ -133,6 +139,31 @@ async fn an_older_controller_keeps_the_format_only_while_it_runs() {
     let refusal = new.store.view().check_upgraded("this").unwrap_err();
     assert!(!refusal.retryable && refusal.detail.contains("at old;"), "{refusal}");
     assert!(cluster.is_upgraded_after(SECOND * 5, &new).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_of_0_6_0_is_shut_out_once_it_has_been_down() {
+    let cluster = Arc::<Cluster>::default();
+    cluster.write("format", r#"{"version":3}"#).await;
+    cluster.write("member/old", OF_0_6_0).await;
+    let new = cluster.start().await;
+    let standing =
+        || (new.store.view().format.as_ref().unwrap().version, cluster.has_shut_out.load(Relaxed));
+    cluster.run_for(60, OF_0_6_0).await;
+    assert_eq!(standing(), (3, false));
+    sleep(SECOND * 5).await;
+    assert_eq!(standing(), (4, true));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_gives_way_to_one_of_0_5_1_but_not_of_0_6_0() {
+    for (record, gives_way) in [(OF_0_5_1, true), (OF_0_6_0, false)] {
+        let cluster = Arc::<Cluster>::default();
+        cluster.run_for(1, record).await;
+        let found = timeout(SECOND * 20, until_older_controller_is_found(cluster.start().await));
+        let (found, ()) = tokio::join!(found, cluster.run_for(10, record));
+        assert_eq!(found.is_ok(), gives_way);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -179,7 +179,6 @@ impl View {
         let Some(state) = filing.state.filter(|state| *state != HostState::Retired) else { return };
         shift(&mut self.tally.hosts, 1, add);
         shift(&mut self.tally.cordoned, filing.is_cordoned.into(), add);
-        shift(&mut self.tally.old_vm_hosts, filing.is_old_vm_host.into(), add);
         shift(&mut self.tally.up, (state == HostState::Up).into(), add);
         shift(&mut self.tally.silent, (state == HostState::Silent).into(), add);
     }
@@ -192,7 +191,6 @@ struct Filing {
     shelf: Option<Shelf>,
     is_cordoned: bool,
     is_missing: bool,
-    is_old_vm_host: bool,
     stalls: bool,
     has_retirees: bool,
 }
@@ -204,7 +202,6 @@ impl Filing {
             state: (host.record.is_some() || host.intent.retired).then(|| host.state()),
             shelf: host.takes_guests().then_some(shelf),
             is_missing: host.is_missing(),
-            is_old_vm_host: host.qemu().is_some_and(|offer| !offer.makes_disks),
             is_cordoned: host.is_cordoned(),
             has_retirees: host.intent.retired
                 || host.intent.lives > 0

@@ -31,11 +31,11 @@ fn plain(machine_type: &str) -> Vm {
 #[test]
 fn a_vm_without_the_new_keys_gets_none_and_has_the_slots_that_qemu_gave_it() {
     let q35 = plain("pc-q35-10.0");
-    assert_eq!((q35.keys_of_0_6(), &q35.hardware), (None, &None));
+    assert_eq!(q35.hardware, None);
     assert_eq!(addresses(&q35), "00:01.0 00:02.0 00:03.0 00:04.0 00:05.0");
     assert_eq!(addresses(&plain("pc-i440fx-10.0")), "00:02.0 00:03.0 00:04.0 00:05.0 00:06.0");
     let grown = changed(&q35, json!({"disk_edits": {"add": [{"path": "/c"}]}}));
-    assert_eq!(grown.keys_of_0_6(), None);
+    assert_eq!(grown.hardware, None);
     assert_eq!(addresses(&grown), "00:01.0 00:02.0 00:04.0 00:03.0 00:05.0 00:06.0");
 }
 
@@ -62,7 +62,7 @@ fn what_stays_keeps_its_place_through_changes() {
 }
 
 #[test]
-fn the_most_disks_and_cards_find_room_and_go_to_no_old_host() {
+fn the_most_disks_and_cards_find_room() {
     let disks = |count| Vec::from_iter((0..count).map(|it| json!({"path": format!("/vms/{it}")})));
     let asked = vm(json!({"disks": disks(32), "nics": vec![json!({"bridge": "br0"}); 8]}));
     asked.check().unwrap();
@@ -71,9 +71,6 @@ fn the_most_disks_and_cards_find_room_and_go_to_no_old_host() {
     assert_eq!(made.pci_addresses().count(), 32 + 8 + 1);
     assert!(asked.is_origin_of(&made, 1) && made.clone().laid_out() == made);
     assert!(vm(json!({"disks": disks(33)})).check().is_err());
-    for keys in [json!({"disks": disks(9)}), json!({"disks": [{"path": "/a", "serial": "a"}]})] {
-        assert!(vm(keys).keys_of_0_6().is_some());
-    }
 }
 
 #[test]
