@@ -232,7 +232,7 @@ fn follow(runner: &mut Runner, qemu: &Qemu, shared: &Shared) -> io::Result<()> {
     runner.flash = flash.map(|(flash, nvram)| Watch::new(flash, nvram, qemu.complaints.clone()));
     runner.taps = qemu.opened.taps.iter().map(Arc::downgrade).collect();
     runner.complaints = Some(qemu.complaints.clone());
-    runner.find_vcpus(qemu.child.id())
+    runner.find_vcpus(qemu.child.id(), &qemu.opened.drives)
 }
 
 /// No lane may write to a process that has taken QEMU's id.

@@ -12,6 +12,7 @@ use stillpoint_handoff::disks::Extents;
 use super::job::Job;
 use super::qcow2::{Holds, Plan};
 use super::scratch::Scratch;
+use crate::board::brake::Stop;
 use crate::board::errands::Errands;
 use crate::files::Policy;
 use crate::files::blocks::Blocks;
@@ -80,8 +81,9 @@ impl<'a> Still<'a> {
         job: Arc<Job>,
     ) -> io::Result<Self> {
         let (scratch, watched) = (Scratch::watched_for(job.clone())?, job.clone());
-        let is_over = Arc::new(move || watched.is_over());
-        let (exports, disks, undo) = (Exports::start(qemu)?, Vec::new(), Vec::new());
+        let is_over: IsOver = Arc::new(move || watched.is_over());
+        let (exports, disks, undo) =
+            (Exports::start(qemu, is_over.clone())?, Vec::new(), Vec::new());
         let mut still =
             Self { qemu, exports, job, is_over, scratch, disks, undo, held: Duration::ZERO };
         for drive in drives {
@@ -96,7 +98,7 @@ impl<'a> Still<'a> {
         self.qemu.await_disks(&*self.is_over)?;
         let bytes = size_of(self.qemu, drive)?;
         let live = self.exports.add(&drive.node, json!({"bitmaps": Vec::from_iter(bitmaps)}))?;
-        let listing = self.exports.dial((&live, bytes), Some("base:allocation"), &self.is_over);
+        let listing = self.exports.dial((&live, bytes), Some("base:allocation"));
         let data = listing?.list(|flags| flags & READS_AS_ZERO == 0)?;
         let mut filter = None;
         if !drive.disk.read_only {
@@ -137,22 +139,38 @@ impl<'a> Still<'a> {
         let name = new_name();
         node["node-name"] = json!(name);
         drop(drive.flush());
-        self.qemu.await_disks(&*self.is_over)?;
-        let added = self.qemu.run(move |qmp| {
-            let began = Instant::now();
-            qmp.call("stop", json!({}))?;
-            Ok(qmp.ask("blockdev-add", node)?.map(|_| began.elapsed()))
-        });
-        self.held += added?.map_err(|cause| refused("blockdev-add", &cause))?;
+        self.held += self.in_a_stop("blockdev-add", vec![node])?;
         self.undo.push(("blockdev-del", json!({"node-name": name})));
         Ok(name)
+    }
+
+    /// Gives the command with each of the arguments to a VM that is still. Returns how long that took.
+    ///
+    /// The runner finds that QEMU has stopped, and starts it again if the authority allows. So this
+    /// hold needs nobody to end it, and undoes no pause.
+    fn in_a_stop(&self, command: &'static str, all: Vec<Value>) -> io::Result<Duration> {
+        self.qemu.await_disks(&*self.is_over)?;
+        let (brake, is_over) = (self.qemu.brake(), self.is_over.clone());
+        let (done, held) = self.qemu.run_draining(&*self.is_over, move |qmp| {
+            let began = Instant::now();
+            if brake.stop(qmp, &*is_over)? != Stop::Still {
+                return Ok(Err(Error::other("a disk does not come to rest")));
+            }
+            for arguments in all {
+                if let Err(cause) = qmp.ask(command, arguments)? {
+                    return Ok(Err(refused(command, &cause)));
+                }
+            }
+            Ok(Ok(began.elapsed()))
+        })?;
+        done.map(|stopped| stopped.max(held))
     }
 
     fn add_node(&mut self, mut node: Value) -> io::Result<String> {
         let name = new_name();
         node["node-name"] = json!(name);
         self.qemu.await_disks(&*self.is_over)?;
-        self.qemu.call("blockdev-add", node)?;
+        self.qemu.call_draining(&*self.is_over, "blockdev-add", node)?;
         self.undo.push(("blockdev-del", json!({"node-name": name})));
         Ok(name)
     }
@@ -166,9 +184,6 @@ impl<'a> Still<'a> {
     }
 
     /// The instant: puts every filter in place within one stop. Returns how long all stops took.
-    ///
-    /// The runner finds that QEMU has stopped, and starts it again if the authority allows. So this
-    /// hold needs nobody to end it, and undoes no pause.
     pub fn fix(&mut self) -> io::Result<Duration> {
         let mut changes = Vec::new();
         for Disk { drive, filter, .. } in &self.disks {
@@ -177,18 +192,7 @@ impl<'a> Still<'a> {
                 self.undo.push(("qom-set", attachment(drive, &drive.node)));
             }
         }
-        self.qemu.await_disks(&*self.is_over)?;
-        let fixed = self.qemu.run(move |qmp| {
-            let began = Instant::now();
-            qmp.call("stop", json!({}))?;
-            for change in changes {
-                if let Err(cause) = qmp.ask("qom-set", change)? {
-                    return Ok(Err(cause));
-                }
-            }
-            Ok(Ok(began.elapsed()))
-        });
-        fixed?.map(|held| held + self.held).map_err(|cause| refused("qom-set", &cause))
+        self.in_a_stop("qom-set", changes).map(|held| held + self.held)
     }
 
     /// After the instant: what each disk's file holds. The bitmaps have gone on recording, so it may
@@ -206,7 +210,7 @@ impl<'a> Still<'a> {
     fn plan(&self, disk: &Disk, id: &str, parent: Option<&str>) -> io::Result<Plan> {
         let written_since = |id: &str| {
             let context = format!("qemu:dirty-bitmap:{id}");
-            let nbd = self.exports.dial((&disk.live, disk.bytes), Some(&context), &self.is_over);
+            let nbd = self.exports.dial((&disk.live, disk.bytes), Some(&context));
             nbd?.list(|flags| flags & 1 != 0)
         };
         let backing = parent.map(|id| stillpoint_api::backup_file(id, &disk.drive.node));
@@ -242,7 +246,7 @@ impl<'a> Still<'a> {
 
     pub fn read(&self, disk: usize) -> io::Result<Nbd> {
         let Disk { past, bytes, .. } = &self.disks[disk];
-        self.exports.dial((past, *bytes), None, &self.is_over)
+        self.exports.dial((past, *bytes), None)
     }
 }
 
@@ -254,7 +258,7 @@ impl Drop for Still<'_> {
         self.job.clear_with(|| _ = self.exports.stop());
         while let Some((command, arguments)) = self.undo.pop() {
             _ = self.qemu.await_disks(&|| false);
-            self.job.clear_with(|| _ = self.qemu.call(command, arguments));
+            self.job.clear_with(|| _ = self.qemu.call_draining(&|| false, command, arguments));
         }
     }
 }

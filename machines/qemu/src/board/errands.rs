@@ -2,8 +2,6 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Error};
-use std::sync::atomic::AtomicU32;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -11,10 +9,15 @@ use parking_lot::Mutex;
 use serde_json::Value;
 
 use super::Signals;
+use super::brake::Brake;
 use crate::process::disks::{is_under_way, requests_of};
 use crate::process::qmp::{Qmp, refused};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+/// For how long a guest that is not moving may be kept back for a drain.
+const LONGEST_PARKING: Duration = Duration::from_secs(1);
+/// The first try gets this part of the limit. Each further one gets twice as much, up to a half.
+const FIRST_TRIES_IN_A_LIMIT: u32 = 16;
 
 /// An error means that QEMU is of no further use.
 type Errand = Box<dyn FnOnce(&mut Qmp) -> io::Result<()> + Send>;
@@ -23,13 +26,18 @@ pub struct Errands {
     /// None once the runner has ended.
     queue: Mutex<Option<VecDeque<Errand>>>,
     signals: Arc<Signals>,
-    /// Its process.
-    pub qemu: AtomicU32,
+    /// That of the present QEMU.
+    pub brake: Mutex<Arc<Brake>>,
 }
 
 impl Errands {
     pub fn new(signals: Arc<Signals>) -> Self {
-        Self { queue: Some(VecDeque::new()).into(), signals, qemu: 0.into() }
+        let brake = Arc::new(Brake::without_disks(signals.clone())).into();
+        Self { queue: Some(VecDeque::new()).into(), signals, brake }
+    }
+
+    pub fn brake(&self) -> Arc<Brake> {
+        self.brake.lock().clone()
     }
 
     pub fn run<T: Send + 'static>(
@@ -56,10 +64,49 @@ impl Errands {
         self.run(move |qmp| qmp.ask(command, arguments))?.map_err(|cause| refused(command, &cause))
     }
 
+    /// For commands that drain the disks, as any change of exports or nodes does. Also returns for
+    /// how long the guest was kept back. Each pass is a try in which the disks did not run dry.
+    pub fn run_draining<T: Send + 'static>(
+        &self,
+        is_over: &dyn Fn() -> bool,
+        work: impl FnOnce(&mut Qmp) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<(T, Duration)> {
+        let limit = self.signals.throttle.patience().unwrap_or(Duration::MAX).min(LONGEST_PARKING);
+        let (mut work, mut within) = (Some(work), limit / FIRST_TRIES_IN_A_LIMIT);
+        loop {
+            let (brake, mut done) = (self.brake(), None);
+            let tried = self.run(move |qmp| {
+                let held = brake.around_drain(qmp, within, |qmp| {
+                    work.take().map(|work| work(qmp)).transpose().map(|value| done = value)
+                })?;
+                Ok(done.map(|value| (value, held)).ok_or(work))
+            });
+            work = match tried? {
+                Ok(done) => return Ok(done),
+                Err(_) if is_over() => return Err(Error::other("a disk does not come to rest")),
+                Err(work) => work,
+            };
+            std::thread::sleep(within);
+            self.await_disks(is_over)?;
+            within = (2 * within).min(limit / 2);
+        }
+    }
+
+    /// The same for one command.
+    pub fn call_draining(
+        &self,
+        is_over: &dyn Fn() -> bool,
+        command: &'static str,
+        arguments: Value,
+    ) -> io::Result<Value> {
+        let (answer, _) = self.run_draining(is_over, move |qmp| qmp.ask(command, arguments))?;
+        answer.map_err(|cause| refused(command, &cause))
+    }
+
     /// Returns once the requests that are now in flight have. A change of exports waits for them too,
     /// and stalls the whole VM meanwhile.
     pub fn await_disks(&self, is_over: &dyn Fn() -> bool) -> io::Result<()> {
-        let mut in_flight = requests_of(self.qemu.load(Relaxed));
+        let mut in_flight = self.brake().qemu.map(requests_of).unwrap_or_default();
         loop {
             in_flight.retain(is_under_way);
             if in_flight.is_empty() {

@@ -4,6 +4,7 @@ pub mod accounts;
 pub mod agent;
 pub mod allowance;
 pub mod backlog;
+pub mod brake;
 pub mod checkpoints;
 pub mod errands;
 pub mod power;

@@ -21,6 +21,8 @@ pub struct Inner {
     pub vcpus: Option<Vcpus>,
     /// The authority's word.
     pub is_allowed: bool,
+    /// The runner is parking the vCPUs, and only one thread can hold them.
+    pub makes_way: bool,
     pub allowance: Allowance,
     /// The move's blackout limit.
     pub patience: Duration,
@@ -34,6 +36,10 @@ pub struct Inner {
 impl Inner {
     pub fn held(&self) -> Duration {
         self.held.0 + self.held_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+
+    pub fn may_hold(&self) -> bool {
+        self.is_allowed && !self.makes_way
     }
 
     pub fn is_slicing(&self) -> bool {
@@ -66,6 +72,23 @@ impl Throttle {
         if !is_leaving {
             self.lift();
         }
+    }
+
+    pub fn make_way(&self, makes_way: bool) {
+        self.inner.lock().makes_way = makes_way;
+        self.changed.notify_all();
+    }
+
+    /// The vCPUs have been kept back by other means.
+    pub fn note_hold(&self, time: Duration) {
+        let inner = &mut *self.inner.lock();
+        (inner.held.0, inner.longest) = (inner.held.0 + time, inner.longest.max(time));
+    }
+
+    /// The blackout limit of the move, while the guest runs in one.
+    pub fn patience(&self) -> Option<Duration> {
+        let inner = self.inner.lock();
+        Some(inner.patience).filter(|it| inner.is_allowed && !it.is_zero())
     }
 
     pub fn lift(&self) {

@@ -3,7 +3,7 @@
 //! A `stock` board gets what libvirt gives for the same domain, so that each QEMU loads the other's
 //! stream. Drivers and properties are named only here. A definition's few texts are quoted values.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::{Display, Write};
 use std::fs::File;
 use std::io;
@@ -52,10 +52,6 @@ fn virtio(name: &str, mode: VirtioMode) -> String {
     format!("virtio-{name}-pci{suffix}")
 }
 
-fn io_thread(number: Option<u8>) -> Option<String> {
-    number.map(|number| format!("io{number}"))
-}
-
 fn card_id(PciAddress { bus, slot, function, .. }: PciAddress) -> String {
     format!("card-{bus}-{slot}-{function}")
 }
@@ -100,14 +96,11 @@ impl Devices {
 
     /// All but its disks and cards, which must follow. It needs the chardev `serial`, and `agent` if
     /// the VM has that.
+    ///
+    /// No `io_thread` is started, since one can lose an interrupt in a stop. The guest cannot tell.
     pub fn arguments(&self) -> Vec<String> {
         let mut args = self.board();
         args.extend(self.smbios().map(|table| ("-smbios", table.0)));
-        let drives = self.vm.disks.iter().flat_map(|it| it.device.as_ref()?.io_thread);
-        let threads = self.hardware.devices.iter().flat_map(|it| it.io_thread).chain(drives);
-        for id in BTreeSet::from_iter(threads).into_iter().flat_map(|it| io_thread(Some(it))) {
-            args.push(("-object", format!("iothread,id={id}")));
-        }
         let mut devices = Vec::from_iter(self.hardware.devices.iter().enumerate());
         devices.sort_by_key(|(_, device)| turn_of(device));
         for (place, device) in devices {
@@ -214,9 +207,9 @@ impl Devices {
             PciBridge => Options::of("pci-bridge").maybe("chassis_nr", chassis),
             PcieToPciBridge => Options::of("pcie-pci-bridge"),
             DmiToPciBridge => Options::of("i82801b11-bridge"),
-            VirtioScsi => Options::of(virtio("scsi", device.virtio))
-                .maybe("num_queues", device.queues)
-                .maybe("iothread", io_thread(device.io_thread)),
+            VirtioScsi => {
+                Options::of(virtio("scsi", device.virtio)).maybe("num_queues", device.queues)
+            }
             Ahci => Options::of("ahci"),
             VirtioSerial => Options::of(virtio("serial", device.virtio))
                 .maybe("max_ports", device.ports)
@@ -305,8 +298,7 @@ impl Devices {
             DiskBus::Virtio => self
                 .at(Options::of(virtio("blk", drive.virtio)), drive.address)
                 .maybe("num-queues", drive.queues)
-                .maybe("queue-size", drive.queue_size)
-                .maybe("iothread", io_thread(drive.io_thread)),
+                .maybe("queue-size", drive.queue_size),
             DiskBus::Scsi => Options::of(format!("scsi-{kind}"))
                 .set("bus", format!("scsi{controller}.0"))
                 .set("channel", 0)

@@ -18,3 +18,4 @@ pub mod qmp;
 pub mod state_pipe;
 pub mod trap;
 pub mod vcpus;
+pub mod workers;

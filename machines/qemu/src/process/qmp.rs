@@ -17,6 +17,7 @@ use stillpoint_supervisor::server::thread;
 /// A guest that has taken over its QEMU must not exhaust the supervisor.
 const LONGEST_LINE: u64 = 1 << 20;
 const MOST_EVENTS: usize = 1 << 16;
+const ASK_HOLDER_EVERY: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000 };
 
 /// When the command was sent that QEMU has yet to answer.
 pub type AskedAt = Arc<Mutex<Option<Instant>>>;
@@ -26,12 +27,13 @@ pub struct Qmp {
     socket: BufReader<UnixStream>,
     events: VecDeque<Value>,
     pub asked_at: AskedAt,
+    holder: Option<Box<dyn FnMut(Duration) -> bool + Send>>,
 }
 
 impl Qmp {
     pub fn greet(socket: UnixStream) -> io::Result<Self> {
-        let (events, asked_at) = Default::default();
-        let mut qmp = Self { socket: BufReader::new(socket), events, asked_at };
+        let (events, asked_at, holder) = Default::default();
+        let mut qmp = Self { socket: BufReader::new(socket), events, asked_at, holder };
         qmp.read()?;
         qmp.call("qmp_capabilities", json!({}))?;
         Ok(qmp)
@@ -73,6 +75,20 @@ impl Qmp {
     /// The same, but returns QEMU's own number for the descriptor.
     pub fn give(&mut self, file: impl AsFd) -> io::Result<Result<Value, String>> {
         Ok(self.exchange("add-fd", json!({}), &[file.as_fd()])?.map(|it| it["fd"].clone()))
+    }
+
+    /// Keeps `holder`, which owns something that a command may have to wait for. While an answer is
+    /// awaited it is told again and again for how long, and is dropped when it returns false.
+    pub fn hold(&mut self, holder: impl FnMut(Duration) -> bool + Send + 'static) {
+        self.holder = Some(Box::new(holder));
+    }
+
+    pub fn holds(&self) -> bool {
+        self.holder.is_some()
+    }
+
+    pub fn release(&mut self) {
+        self.holder = None;
     }
 
     pub fn next_event(&mut self) -> Option<Value> {
@@ -120,15 +136,26 @@ impl Qmp {
         // The socket is empty between commands, so it takes all of one.
         let bytes = [IoSlice::new(line.as_bytes())];
         let socket = self.socket.get_ref();
-        rustix::io::retry_on_intr(|| sendmsg(socket, &bytes, &mut extra, SendFlags::NOSIGNAL))?;
+        rustix::io::retry_on_intr(|| sendmsg(socket, &bytes, &mut extra, SendFlags::NOSIGNAL))
+            .inspect_err(|_| self.release())?;
         *self.asked_at.lock() = Some(Instant::now());
-        let answer = self.answer_to(command);
+        let answer = self.answer_to(command).inspect_err(|_| self.release());
         *self.asked_at.lock() = None;
         answer
     }
 
     fn answer_to(&mut self, command: &str) -> io::Result<Result<Value, String>> {
+        let began = Instant::now();
         while self.events.len() < MOST_EVENTS {
+            while let Some(holder) = &mut self.holder
+                && self.socket.buffer().is_empty()
+                && let mut watched = [PollFd::new(self.socket.get_ref(), PollFlags::IN)]
+                && poll(&mut watched, Some(&ASK_HOLDER_EVERY)) != Ok(1)
+            {
+                if !holder(began.elapsed()) {
+                    self.holder = None;
+                }
+            }
             let mut message = self.read()?;
             if let Some(answer) = message.get_mut("return") {
                 return Ok(Ok(answer.take()));

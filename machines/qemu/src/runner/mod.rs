@@ -16,8 +16,8 @@ mod tests;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
-use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -28,8 +28,10 @@ pub use self::log::Log;
 use self::odometer::Odometer;
 use self::sending::Sending;
 pub use self::sending::configure;
+use crate::board::brake::{Brake, Stop};
 use crate::board::{Deed, HANGS_AFTER, Restart, Shared, Wish};
 use crate::definition::models::is_i440fx;
+use crate::files::drive::Drive;
 use crate::network::tap;
 use crate::process::disks::Disks;
 use crate::process::flash::Watch;
@@ -61,6 +63,7 @@ pub struct Runner<'a> {
     qmp: Qmp,
     disks: Disks,
     vcpus: Option<Vcpus>,
+    brake: Arc<Brake>,
     pub log: Option<Log>,
     pub flash: Option<Watch>,
     /// They take no frames until the guest first runs here.
@@ -95,6 +98,7 @@ impl<'a> Runner<'a> {
             qmp,
             disks,
             vcpus: None,
+            brake: Brake::without_disks(shared.signals.clone()).into(),
             log: None,
             flash: None,
             taps: Vec::new(),
@@ -122,9 +126,12 @@ impl<'a> Runner<'a> {
     }
 
     /// Of a QEMU that has just been started.
-    pub fn find_vcpus(&mut self, qemu: u32) -> io::Result<()> {
+    pub fn find_vcpus(&mut self, qemu: u32, drives: &[Drive]) -> io::Result<()> {
         self.vcpus = Vcpus::find(&mut self.qmp, qemu)?;
         self.shared.signals.throttle.use_on(self.vcpus.clone());
+        self.brake =
+            Brake::new(self.shared.signals.clone(), qemu, self.vcpus.clone(), drives).into();
+        *self.shared.errands.brake.lock() = self.brake.clone();
         Ok(())
     }
 
@@ -147,7 +154,6 @@ impl<'a> Runner<'a> {
 
     /// Returns when QEMU is to be discarded, or replaced.
     pub fn run(&mut self) -> io::Result<Option<Restart>> {
-        self.shared.errands.qemu.store(self.disks.qemu.unwrap_or_default(), SeqCst);
         while !self.is_done_with_qemu() {
             if let Some(restart) = self.shared.board.lock().restart.take() {
                 return Ok(Some(restart));
@@ -337,6 +343,14 @@ impl<'a> Runner<'a> {
         self.note_resumption()
     }
 
+    /// The guest runs again, after a stop that was given up.
+    fn go_on(&self) {
+        *self.shared.signals.started_at.lock() = Instant::now();
+        *self.shared.signals.is_running.lock() = true;
+        self.shared.post(|_| {});
+        self.hurry_qemu(false);
+    }
+
     /// Its main thread serves the guest's devices too, so it goes first only while the guest stands.
     fn hurry_qemu(&self, hurries: bool) {
         self.disks.qemu.into_iter().for_each(|main| stillpoint_priority::lend_to(main, hurries));
@@ -351,14 +365,25 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Each pass after the first follows one thing that QEMU did by itself.
+    /// Gives the pass back once the VM is still. If the gate opens before that, the guest goes on
+    /// under the same pass, so no pause is granted meanwhile.
+    ///
+    /// Each pass of the loop after the first follows one thing that QEMU did by itself.
     fn stop(&mut self) -> io::Result<()> {
+        let shared = self.shared;
         self.hurry_qemu(true);
         // The vCPUs halt at once, however late the answer comes.
-        *self.shared.signals.is_running.lock() = false;
+        *shared.signals.is_running.lock() = false;
         loop {
-            let asked_at = Instant::now();
-            self.qmp.call("stop", json!({}))?;
+            let (asked_at, is_optional) =
+                (Instant::now(), self.pass.is_some() && !self.has_strayed);
+            let gives_up = || is_optional && shared.admission() == Admission::Open;
+            let stop = self.brake.stop(&mut self.qmp, &gives_up)?;
+            if stop == Stop::Unsent {
+                self.odometer.skip();
+                self.go_on();
+                return Ok(());
+            }
             // What a vCPU asked for just before is carried out just after, and told before this.
             let answer = self.qmp.call("query-status", json!({}))?;
             if asked_at.elapsed() >= HANGS_AFTER {
@@ -375,7 +400,15 @@ impl<'a> Runner<'a> {
                 "internal-error" => self.deeds.push(Deed::Halt(HoldKind::Panic)),
                 _ => {}
             }
-            if self.is_flash_behind() {
+            if stop == Stop::Busy {
+                self.has_strayed =
+                    !self.deeds.is_empty() || self.qmp.ask("cont", json!({}))?.is_err();
+                if self.has_strayed {
+                    continue;
+                }
+                self.go_on();
+                return self.note_resumption();
+            } else if self.is_flash_behind() {
                 let ends_qemu = |deed: &mut Deed| {
                     matches!(deed, Deed::Halt(HoldKind::PowerOff | HoldKind::Panic))
                 };

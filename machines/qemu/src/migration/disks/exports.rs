@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::nbd::{IsOver, Nbd};
 use crate::board::errands::Errands;
+use crate::process::qmp::refused;
 use crate::stream::outgoing::DEEP_BYTES;
 
 /// The one folder that every host can write, and that never hangs.
@@ -23,6 +24,7 @@ const FIRST_PATIENCE: Duration = Duration::from_millis(25);
 pub struct Exports<'a> {
     qemu: &'a Errands,
     door: OwnedFd,
+    is_over: IsOver,
 }
 
 /// QEMU clears away an export in its own time, so no name is used twice.
@@ -31,8 +33,16 @@ pub fn new_name() -> String {
     format!("stillpoint-{}", NAMES.fetch_add(1, Relaxed))
 }
 
+fn named(node: &str, mut options: Value) -> (String, Value) {
+    let name = new_name();
+    for (key, value) in [("type", "nbd"), ("id", &name), ("name", &name), ("node-name", node)] {
+        options[key] = value.into();
+    }
+    (name, options)
+}
+
 impl<'a> Exports<'a> {
-    pub fn start(qemu: &'a Errands) -> io::Result<Self> {
+    pub fn start(qemu: &'a Errands, is_over: IsOver) -> io::Result<Self> {
         let private = Permissions::from_mode(0o700);
         let folder = tempfile::Builder::new().permissions(private).tempdir_in(BOUND_IN)?;
         let path = folder.path().join("nbd");
@@ -41,39 +51,49 @@ impl<'a> Exports<'a> {
         drop(folder);
         qemu.run(move |qmp| qmp.store("nbd", listener))?;
         qemu.call("nbd-server-start", json!({"addr": {"type": "fd", "data": {"str": "nbd"}}}))?;
-        Ok(Self { qemu, door })
+        Ok(Self { qemu, door, is_over })
     }
 
     /// Returns the export's name.
-    pub fn add(&self, node: &str, mut options: Value) -> io::Result<String> {
-        let name = new_name();
-        for (key, value) in [("type", "nbd"), ("id", &name), ("name", &name), ("node-name", node)] {
-            options[key] = value.into();
-        }
-        self.qemu.call("block-export-add", options).map(|_| name)
+    pub fn add(&self, node: &str, options: Value) -> io::Result<String> {
+        let (name, options) = named(node, options);
+        self.qemu.call_draining(&*self.is_over, "block-export-add", options).map(|_| name)
     }
 
-    pub fn remove(&self, name: &str) -> io::Result<()> {
-        self.qemu.call("block-export-del", json!({"id": name, "mode": "hard"})).map(drop)
+    /// Puts an export of each node in place of an earlier one, all under one hold of the guest.
+    /// Returns their names, and for how long that was. Close the earlier ones' connections first.
+    pub fn replace(&self, all: Vec<(&str, &str, Value)>) -> io::Result<(Vec<String>, Duration)> {
+        let (mut names, mut commands) = (Vec::new(), Vec::new());
+        for (earlier, node, options) in all {
+            let (name, options) = named(node, options);
+            names.push(name);
+            commands.push(("block-export-add", options));
+            commands.push(("block-export-del", json!({"id": earlier, "mode": "hard"})));
+        }
+        let (done, held) = self.qemu.run_draining(&*self.is_over, move |qmp| {
+            for (command, arguments) in commands {
+                if let Err(cause) = qmp.ask(command, arguments)? {
+                    return Ok(Err(refused(command, &cause)));
+                }
+            }
+            Ok(Ok(()))
+        })?;
+        done.map(|()| (names, held))
     }
 
     /// QEMU spins in a drain of its disks for as long as a connection is open that was made during
     /// it. So the runner makes it, and cannot stop the guest meanwhile. But a guest that reboots drains
     /// them too. So it is made anew, with more patience, until QEMU answers just afterwards.
-    pub fn dial(
-        &self,
-        export: (&str, u64),
-        context: Option<&str>,
-        is_over: &IsOver,
-    ) -> io::Result<Nbd> {
+    pub fn dial(&self, export: (&str, u64), context: Option<&str>) -> io::Result<Nbd> {
         let mut patience = FIRST_PATIENCE;
         loop {
             let socket = UnixStream::connect(format!("/proc/self/fd/{}", self.door.as_raw_fd()))?;
             _ = rustix::net::sockopt::set_socket_send_buffer_size(&socket, DEEP_BYTES);
             let (name, bytes) = (export.0.to_owned(), export.1);
-            let (context, is_over) = (context.map(str::to_owned), is_over.clone());
+            let (context, is_over) = (context.map(str::to_owned), self.is_over.clone());
             let open = move || Nbd::open(socket, (&name, bytes), context.as_deref(), is_over);
-            let nbd = self.qemu.run(|_| Ok(open()))??;
+            let mut nbd = self.qemu.run(|_| Ok(open()))??;
+            nbd.turn = self.qemu.brake().turn.clone();
             let answer = self.qemu.post(|qmp| qmp.call("query-status", json!({})));
             if answer.recv_timeout(patience).is_ok() {
                 return Ok(nbd);
@@ -85,6 +105,6 @@ impl<'a> Exports<'a> {
 
     /// Close every connection first, since QEMU waits for its replies to be read.
     pub fn stop(&self) -> io::Result<()> {
-        self.qemu.call("nbd-server-stop", json!({})).map(drop)
+        self.qemu.call_draining(&|| false, "nbd-server-stop", json!({})).map(drop)
     }
 }

@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::exports::Exports;
 use super::frames::{called_off, take_extent};
-use super::nbd::{Command, IsOver, Nbd};
+use super::nbd::{Command, Nbd};
 use crate::board::{Landing, Shared};
 use crate::files::drive::{Drive, damaged};
 
@@ -42,10 +42,11 @@ pub fn land(
     until_exported: mpsc::Sender<()>,
 ) -> io::Result<Landing> {
     let drives = shared.files.lock().luggage.disks.clone();
-    let (exports, mut targets) = (Exports::start(&shared.errands)?, Vec::new());
+    let exports = Exports::start(&shared.errands, Arc::new(|| false))?;
+    let mut targets = Vec::new();
     for (drive, bytes) in drives.iter().zip(&disk_bytes) {
         let export = exports.add(&drive.node, json!({"writable": true}))?;
-        let nbd = exports.dial((&export, *bytes), None, &(Arc::new(|| false) as IsOver));
+        let nbd = exports.dial((&export, *bytes), None);
         let nbd = nbd.map_err(|cause| drive.blame(cause))?;
         targets.push(Target { drive, bytes: *bytes, nbd, in_flight: Vec::new(), asked: 0 });
     }

@@ -9,6 +9,8 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::RwLock;
+
 use super::frames::{called_off, number};
 use crate::files::blocks::Blocks;
 
@@ -65,6 +67,8 @@ impl Read for Socket {
 pub struct Nbd {
     socket: BufReader<Socket>,
     bytes: u64,
+    /// No request is made while somebody has it for writing.
+    pub turn: Arc<RwLock<()>>,
 }
 
 struct Chunk {
@@ -96,7 +100,8 @@ impl Nbd {
     ) -> io::Result<Self> {
         const FIXED_NEWSTYLE_WITHOUT_ZEROES: u32 = 3;
         socket.set_read_timeout(Some(LOOK_UP_EVERY))?;
-        let mut nbd = Self { socket: BufReader::new(Socket(socket, is_over)), bytes };
+        let socket = BufReader::new(Socket(socket, is_over));
+        let mut nbd = Self { socket, bytes, turn: Arc::default() };
         require(nbd.text(18)?.starts_with(b"NBDMAGICIHAVEOPT"))?;
         nbd.send(&FIXED_NEWSTYLE_WITHOUT_ZEROES.to_be_bytes())?;
         nbd.option(OPTION_EXTENDED_HEADERS, &[], ANSWER_DONE)?;
@@ -172,6 +177,7 @@ impl Nbd {
             let room = buffer.split_off_mut(..(run.end - run.start) as usize);
             unread.push(Some((run.start, room.expect("the buffer holds the runs"))));
         }
+        drop(self.turn.read());
         self.send(&requests)?;
         let mut unanswered = runs.len();
         while unanswered > 0 {
@@ -210,6 +216,7 @@ impl Nbd {
         payload: &[u8],
     ) -> io::Result<()> {
         let flags = if payload.is_empty() { 0 } else { HAS_PAYLOAD };
+        drop(self.turn.read());
         self.send(&request(command, cookie, &run, flags))?;
         self.send(payload)
     }
@@ -218,6 +225,10 @@ impl Nbd {
     pub fn answer(&mut self) -> io::Result<u64> {
         let chunk = self.chunk()?;
         require(chunk.kind == CHUNK_NONE && chunk.is_last).map(|()| chunk.cookie)
+    }
+
+    pub fn close(&self) {
+        _ = self.socket.get_ref().0.shutdown(std::net::Shutdown::Both);
     }
 
     pub fn has_answer(&self) -> io::Result<bool> {
@@ -267,7 +278,8 @@ mod tests {
         let head = [REPLY_MAGIC << 32 | 1 << 16 | kind, cookie, 0, 8 * words.len() as u64];
         head.iter().chain(words).for_each(|word| theirs.write_all(&word.to_be_bytes()).unwrap());
         theirs.shutdown(std::net::Shutdown::Write).unwrap();
-        (Nbd { socket: BufReader::new(Socket(ours, Arc::new(|| false))), bytes: 1 << 20 }, theirs)
+        let socket = BufReader::new(Socket(ours, Arc::new(|| false)));
+        (Nbd { socket, bytes: 1 << 20, turn: Arc::default() }, theirs)
     }
 
     #[test]

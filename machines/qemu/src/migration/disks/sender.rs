@@ -31,6 +31,8 @@ const FLUSH_EVERY: Duration = Duration::from_millis(250);
 const SHORT_REST: Duration = Duration::from_millis(10);
 const LONG_REST: Duration = Duration::from_millis(100);
 const NEAR_THE_END_BYTES: u64 = 64 << 20;
+/// A harvest that keeps the guest back leaves it so many times as long to run.
+const RUNS_FOR_A_HOLD: u32 = 10;
 const FRAME_BYTES: u64 = 2 << 20;
 
 struct Sender<'a> {
@@ -250,6 +252,11 @@ impl<'a, 'b> Copy<'a, 'b> {
             if matches!(self.sender.stage(), Stage::Following(Some(_))) || bytes == 0 {
                 self.sender.rest(self.rest().saturating_sub(took))?;
             }
+            while let Some(time) = self.owed_run().checked_sub(self.harvested_at.elapsed())
+                && !self.sender.is_awaited()
+            {
+                self.sender.rest(time)?;
+            }
             if self.sender.is_awaited() {
                 break;
             }
@@ -263,7 +270,7 @@ impl<'a, 'b> Copy<'a, 'b> {
             if keeps_up || self.bulks_flush.is_some() {
                 let is_flushed =
                     *self.bulks_flush.get_or_insert(self.flushes.0 + 1) <= self.flushes.1;
-                let until = Instant::now() + self.rest() + 2 * self.pace.aim;
+                let until = Instant::now() + self.rest().max(self.owed_run()) + 2 * self.pace.aim;
                 let is_due = if is_flushed { until } else { began };
                 self.sender.enter(Stage::Following(keeps_up.then_some(is_due)));
             }
@@ -297,6 +304,10 @@ impl<'a, 'b> Copy<'a, 'b> {
         }
         course.disks = Stage::Following(None);
         Ok(())
+    }
+
+    fn owed_run(&self) -> Duration {
+        (RUNS_FOR_A_HOLD * self.tracker.held).min(HARVEST_EVERY)
     }
 
     fn rest(&self) -> Duration {

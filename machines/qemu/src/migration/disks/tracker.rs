@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, UNIX_EPOCH};
 
 use rustix::fs::{Advice, fadvise};
-use serde_json::json;
+use serde_json::{Value, json};
 use stillpoint_handoff::disks::Extents;
 use stillpoint_runstate::AttemptId;
 
@@ -64,6 +64,8 @@ pub struct Tracker<'a> {
     /// Bitmaps to remove, with their disks.
     spent: Vec<(usize, String)>,
     throttle: Option<u64>,
+    /// For how long the last harvest kept the guest back.
+    pub held: Duration,
 }
 
 impl<'a> Tracker<'a> {
@@ -76,8 +78,20 @@ impl<'a> Tracker<'a> {
         let size =
             |it: &Drive| image::check_can_move(&it.file, it.disk.format).map_err(|e| it.blame(e));
         let disk_bytes = drives.iter().map(size).collect::<io::Result<_>>()?;
-        let (exports, (views, spent, throttle)) = (Exports::start(qemu)?, Default::default());
-        Ok(Self { qemu, exports, is_over, drives, disk_bytes, accounts, views, spent, throttle })
+        let exports = Exports::start(qemu, is_over.clone())?;
+        let (views, spent, throttle, held) = Default::default();
+        Ok(Self {
+            qemu,
+            exports,
+            is_over,
+            drives,
+            disk_bytes,
+            accounts,
+            views,
+            spent,
+            throttle,
+            held,
+        })
     }
 
     /// Returns whether the files count that the destination has from the attempt `left_by`.
@@ -119,7 +133,8 @@ impl<'a> Tracker<'a> {
         // piece, with a wait for the disk in each of those reads.
         let _ = fadvise(&self.drives[disk].file, 0, None, Advice::DontNeed);
         self.qemu.await_disks(&*self.is_over)?;
-        let view = self.view(disk)?;
+        let export = self.exports.add(&self.drives[disk].node, self.options(disk))?;
+        let view = self.view(disk, export)?;
         self.views.push(view);
         let mut survey = Survey::default();
         self.list_data(disk, 0..self.disk_bytes[disk], |run| survey.add(run))?;
@@ -171,17 +186,21 @@ impl<'a> Tracker<'a> {
         self.qemu.call("block-dirty-bitmap-add", bitmap).map(|_| name)
     }
 
-    fn view(&self, disk: usize) -> io::Result<View> {
+    /// For an export of the disk with its current bitmap.
+    fn options(&self, disk: usize) -> Value {
         let (drive, bitmap) = (&self.drives[disk], &self.accounts.disks[disk].bitmap);
         // QEMU refuses a bitmap that records if it is given by its bare name.
         let bitmaps = [json!({"node": drive.node, "name": bitmap})];
-        let options = json!({"bitmaps": bitmaps, "allocation-depth": true, "allow-inactive": true});
-        let export = self.exports.add(&drive.node, options)?;
-        Ok(View { nbd: self.dial(disk, &export, &format!("qemu:dirty-bitmap:{bitmap}"))?, export })
+        json!({"bitmaps": bitmaps, "allocation-depth": true, "allow-inactive": true})
+    }
+
+    fn view(&self, disk: usize, export: String) -> io::Result<View> {
+        let context = format!("qemu:dirty-bitmap:{}", self.accounts.disks[disk].bitmap);
+        Ok(View { nbd: self.dial(disk, &export, &context)?, export })
     }
 
     fn dial(&self, disk: usize, export: &str, context: &str) -> io::Result<Nbd> {
-        self.exports.dial((export, self.disk_bytes[disk]), Some(context), &self.is_over)
+        self.exports.dial((export, self.disk_bytes[disk]), Some(context))
     }
 
     fn written(&mut self, disk: usize) -> io::Result<Blocks> {
@@ -190,7 +209,7 @@ impl<'a> Tracker<'a> {
 
     /// Owes what the guest has written since the last harvest, and returns how much that is.
     pub fn harvest(&mut self) -> io::Result<u64> {
-        let mut bytes = 0;
+        let (mut bytes, mut changed) = (0, Vec::new());
         for disk in 0..self.drives.len() {
             if self.written(disk)?.is_empty() {
                 continue;
@@ -202,11 +221,19 @@ impl<'a> Tracker<'a> {
             account.debt.dirty(&written);
             std::mem::swap(&mut account.bitmap, &mut self.spent[last].1);
             bytes += written.bytes();
+            self.views[disk].nbd.close();
+            changed.push(disk);
+        }
+        self.held = Duration::ZERO;
+        if !changed.is_empty() {
             self.qemu.await_disks(&*self.is_over)?;
-            let next = self.view(disk)?;
-            let View { export, nbd } = std::mem::replace(&mut self.views[disk], next);
-            drop(nbd);
-            self.exports.remove(&export)?;
+            let change =
+                |&it: &usize| (&*self.views[it].export, &*self.drives[it].node, self.options(it));
+            let exports;
+            (exports, self.held) = self.exports.replace(changed.iter().map(change).collect())?;
+            for (disk, export) in changed.into_iter().zip(exports) {
+                self.views[disk] = self.view(disk, export)?;
+            }
         }
         self.remove_spent();
         Ok(bytes)
@@ -300,14 +327,21 @@ impl<'a> Tracker<'a> {
         // So that one which is half set is lifted too.
         self.throttle = bytes_s.or(self.throttle);
         self.qemu.await_disks(&|| false)?;
+        let brake = self.qemu.brake();
+        brake.has_limit.store(true, SeqCst);
         for path in self.drives.iter().flat_map(Drive::requester) {
             let limits = json!({
                 "id": path, "group": "local",
                 "bps_wr": bytes_s.unwrap_or(0),
                 "bps": 0, "bps_rd": 0, "iops": 0, "iops_rd": 0, "iops_wr": 0,
             });
-            self.qemu.call("block_set_io_throttle", limits)?;
+            // Only a limit's end drains the disk.
+            match bytes_s {
+                Some(_) => self.qemu.call("block_set_io_throttle", limits)?,
+                None => self.qemu.call_draining(&|| false, "block_set_io_throttle", limits)?,
+            };
         }
+        brake.has_limit.store(bytes_s.is_some(), SeqCst);
         self.throttle = bytes_s;
         Ok(())
     }

@@ -53,11 +53,11 @@ fn keep_slicing(signals: &Signals) {
     let mut inner = inner.lock();
     let mut rhythm = Rhythm::new(inner.patience);
     while let Some(vcpus) = inner.vcpus.clone().filter(|_| inner.is_slicing()) {
-        let is_wanted = |inner: &mut Inner| inner.is_allowed && inner.is_slicing();
+        let is_wanted = |inner: &mut Inner| inner.may_hold() && inner.is_slicing();
         let (began, share) = (Instant::now(), inner.allowance.share());
         changed.wait_while_for(&mut inner, is_wanted, rhythm.run(share));
         if !is_wanted(&mut inner) {
-            changed.wait_while(&mut inner, |it| !it.is_allowed && it.is_slicing());
+            changed.wait_while(&mut inner, |it| !it.may_hold() && it.is_slicing());
             continue;
         }
         let Some(held) = MutexGuard::unlocked(&mut inner, || vcpus.hold()) else { continue };
