@@ -1,5 +1,7 @@
 //! What the engine asks of a machine whose devices write to its memory, and whose log is the kernel's.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,9 @@ pub trait Devices: Send + Sync {
     /// Any that differ turn up in [`take_dirty`](crate::Pages::take_dirty), which must be called
     /// meanwhile. Returns how many of them the log had missed. A repeat compares nothing.
     async fn check_log(&self) -> Result<u64>;
+
+    /// About how long it takes to compare all memory, once the log has been checked.
+    async fn time_to_compare(&self) -> Result<Duration>;
 
     /// Takes the place of `take_dirty` in a final pause, which may still be lifted. It saves the
     /// devices for [`seal`](crate::Machine::seal). It reads all memory unless the host `trusts_log`.

@@ -21,7 +21,7 @@ pub use frame::{Greeting, read_greeting};
 pub use inbound::Inbound;
 pub use link::{Link, Timer};
 pub use outbound::{Answers, Outbound};
-pub use stillpoint_precopy::{Miss, Pauses, Terms};
+pub use stillpoint_precopy::{Comparing, Miss, Pauses, Terms};
 
 /// A stream with nothing to send says so this often, and is answered.
 const PING_EVERY: Duration = Duration::from_millis(250);

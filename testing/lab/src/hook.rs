@@ -47,6 +47,10 @@ mod failpoints {
 
     #[async_trait::async_trait]
     impl StepHook for Reporter {
+        fn time_to_compare(&self) -> Option<std::time::Duration> {
+            std::env::var_os("STILLPOINT_LAB_LARGE_VMS").map(|_| std::time::Duration::MAX)
+        }
+
         async fn reached(&self, step: Step, attempt: &Attempt) {
             let step = serde_json::to_vec(&(step, attempt)).expect("its keys are strings");
             // A lab that is gone holds nobody.

@@ -79,13 +79,11 @@ pub struct Scan {
 
 /// How much a final pause reads.
 #[derive(Clone, Copy)]
-pub enum Reading<'a> {
+pub enum Reading {
     /// What the log names, unless it has missed a write in this move.
     Logged,
     /// The same, and every page from this one on.
     AllFrom(PageNumber),
-    /// All memory, until this says that it is too late.
-    AllUntil(&'a (dyn Fn() -> bool + Sync)),
     All,
 }
 
@@ -184,6 +182,12 @@ impl<R: LoggedRam> PageTracker<R> {
         lock(&self.book).owed.len()
     }
 
+    /// How many pages a comparison of all memory reads.
+    pub fn used_pages(&self) -> u64 {
+        let book = lock(&self.book);
+        book.filled.len() + book.owed.len()
+    }
+
     /// How often a page has been named that was not owed anyway.
     pub fn spoiled_pages(&self) -> u64 {
         lock(&self.book).spoiled
@@ -231,7 +235,6 @@ impl<R: LoggedRam> PageTracker<R> {
         let found = match reading {
             Reading::Logged if !must_read_all => (0, false),
             Reading::AllFrom(first) if !must_read_all => self.check_but(&|it| it.end <= first)?,
-            Reading::AllUntil(is_late) if !must_read_all => self.check_but(&|_| is_late())?,
             _ => (self.check()?, true),
         };
         let (missed, is_compared) = match found {

@@ -164,9 +164,9 @@ fn only_a_change_that_no_scan_names_is_a_miss_and_then_the_pause_reads_all() {
 fn a_miss_that_the_pause_had_no_time_for_is_left_to_the_audit() {
     let copy = Copy::of(|_| {});
     copy.kernel().content.insert(3, 8);
-    assert_eq!(copy.last_round(Reading::AllUntil(&|| true)), (vec![], false, 0));
+    assert_eq!(copy.last_round(Reading::Logged), (vec![], false, 0));
     assert_eq!(copy.0.audit().unwrap(), 1);
-    assert_eq!(copy.last_round(Reading::AllUntil(&|| false)), (vec![3], true, 1));
+    assert_eq!(copy.last_round(Reading::All), (vec![3], true, 1));
     assert_eq!(copy.0.audit().unwrap(), 0);
 }
 

@@ -19,8 +19,9 @@ use crate::stream::saved::Proof;
 
 const SHALLOW_BYTES: usize = 96 << 10;
 const LOOK_AT_DISKS_EVERY: Duration = Duration::from_millis(5);
-/// A final pause spends at most this part of the blackout limit on comparing all memory.
-const COMPARISONS_IN_A_BLACKOUT: u32 = 3;
+/// A final pause compares at least so many bytes a second. The check before it has no priority, so
+/// on a busy host its own time says too little.
+const COMPARED_BYTES_S: f64 = 1e9;
 
 pub struct Copying {
     pub shared: Arc<Shared>,
@@ -67,8 +68,10 @@ impl Copying {
             std::thread::sleep(LOOK_AT_DISKS_EVERY);
         }
         let (began, missed) = (Instant::now(), departure.tracker()?.check()?);
+        let bytes = departure.tracker()?.used_pages() * PAGE_BYTES as u64;
+        let at_worst = Duration::from_secs_f64(bytes as f64 / COMPARED_BYTES_S);
         let mut course = departure.course.lock();
-        course.flow.compares_all_in = Some(began.elapsed());
+        course.flow.compares_all_in = Some(began.elapsed().min(at_worst));
         course.findings.missed += missed;
         Ok(missed)
     }
@@ -76,17 +79,11 @@ impl Copying {
     pub fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
         let Self { shared, departure } = self;
         let (tracker, hold) = (departure.tracker()?, departure.course.lock().final_hold);
-        let time = departure.patience / COMPARISONS_IN_A_BLACKOUT;
-        let fits = departure.course.lock().flow.compares_all_in.is_some_and(|it| it <= time);
-        let began = Instant::now();
-        let is_late = || began.elapsed() > time;
         let ram_pages = (shared.ram.read().bytes / PAGE_BYTES as u64) as PageNumber;
         let reading = match trusts_log {
             false => Reading::All,
             // The sums cover only RAM.
             true if shared.compares_memory => Reading::AllFrom(ram_pages),
-            // The log then rests on the processor too, which must flush what it has cached.
-            true if fits && !shared.ram.read().is_emulated => Reading::AllUntil(&is_late),
             true => Reading::Logged,
         };
         let mut last = match tracker.take_last_dirty(reading) {

@@ -358,6 +358,11 @@ impl Devices for ProcessMachine {
         ask!(self, Call::CheckLog, Reply::Count)
     }
 
+    async fn time_to_compare(&self) -> Result<Duration> {
+        let unchecked = || MachineError::Invalid("the VM's log has not been checked".into());
+        self.flow().await?.compares_all_in.ok_or_else(unchecked)
+    }
+
     async fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
         ask!(self, Call::TakeLastDirty { trusts_log }, Reply::LastPages)
     }

@@ -3,10 +3,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use stillpoint_api::Vm;
 use stillpoint_machine::MachineError;
 use stillpoint_protocol::{COMMAND_BUDGET, Plan};
 use stillpoint_runstate::{Answer, Epoch, HoldKind, Order, Refusal};
-use stillpoint_transfer::{Miss, Outbound, Pauses, Terms, TransferError};
+use stillpoint_transfer::{Comparing, Miss, Outbound, Pauses, Terms, TransferError};
 use tokio::time::{Instant, timeout};
 
 use super::blackout::Blackout;
@@ -33,13 +35,15 @@ pub struct Tries<'a> {
     pub plan: &'a Plan,
     pub deadline: Instant,
     policy: Pauses,
+    comparing: Mutex<Comparing>,
     /// The policy's times count from here.
     born: Instant,
 }
 
 impl<'a> Tries<'a> {
     pub fn new(host: &'a Host, part: &'a Part, plan: &'a Plan, deadline: Instant) -> Self {
-        Self { host, part, plan, deadline, policy: Pauses::default(), born: Instant::now() }
+        let (policy, comparing) = Default::default();
+        Self { host, part, plan, deadline, policy, comparing, born: Instant::now() }
     }
 
     pub fn next_at(&self) -> Instant {
@@ -57,6 +61,7 @@ impl<'a> Tries<'a> {
     ) -> Result<Option<FinalPause>, Failure> {
         let (part, stopwatch) = (self.part, Stopwatch::start(&self.part.copy).await);
         let terms = self.begin(outbound, &stopwatch);
+        outbound.compare_all_if(|expected| self.compares(expected, terms, &stopwatch));
         let may_reopen = !terms.is_last && outbound.can_reopen();
         let reopens_until = may_reopen.then(|| outbound.pause_by());
         let Some(hold) = self.hold(&stopwatch, terms.patience(), terms.is_last).await? else {
@@ -67,7 +72,9 @@ impl<'a> Tries<'a> {
             let mut last_pages = pin!(async {
                 self.host.reached(Step::FinalPause, part).await;
                 let answer = send_last_pages(part, outbound).await?;
-                Ok::<_, Failure>((answer, stopwatch.began.elapsed(), outbound.round_trip()))
+                let took = stopwatch.began.elapsed();
+                self.comparing.lock().note_try(outbound.compared_in(), took.saturating_sub(answer));
+                Ok::<_, Failure>((answer, took, outbound.round_trip()))
             });
             // A lapse is known beforehand, so its guest need not wait at all.
             let lapse = stopwatch.lapse_after(terms.patience()).filter(|_| !terms.is_last);
@@ -96,6 +103,15 @@ impl<'a> Tries<'a> {
             (stopped, (answer, took, _)) = tokio::try_join!(biased; lift, land)?;
         }
         self.note(outbound, stopped, took.saturating_sub(answer), terms, overrun).map(|()| None)
+    }
+
+    fn compares(&self, expected: Duration, terms: Terms, stopwatch: &Stopwatch) -> bool {
+        let steps = self.host.config.steps.as_ref();
+        let expected = steps.and_then(|it| it.time_to_compare()).unwrap_or(expected);
+        let rest = stopwatch.time_of(Duration::ZERO, self.deadline) - stopwatch.began;
+        // Both hosts then sum all memory anyway.
+        !Vm::shown(&self.part.copy.machine.shape().machine).is_some_and(|vm| vm.compare_memory)
+            && self.comparing.lock().is_due(expected, terms, rest)
     }
 
     /// For a guest that has just been let go on. Returns for how long it could not run.
@@ -180,6 +196,7 @@ impl<'a> Tries<'a> {
     ) -> Result<(), Failure> {
         let miss = Miss { stopped, own, quickest_answer: outbound.answers().quickest };
         self.policy.note(miss, terms.limit, self.born.elapsed());
+        self.comparing.lock().note_miss(terms.limit);
         tracing::debug!(attempt = %self.part.id(), ?miss, "a final pause was lifted");
         if self.next_at() < outbound.pause_by() { Ok(()) } else { Err(overrun) }
     }

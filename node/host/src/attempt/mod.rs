@@ -59,6 +59,11 @@ pub trait StepHook: Send + Sync {
 
     /// The same before each step of a handoff with libvirt.
     async fn reached_with_libvirt(&self, _step: &str) {}
+
+    /// Lets a small VM stand for one that takes so long.
+    fn time_to_compare(&self) -> Option<std::time::Duration> {
+        None
+    }
 }
 
 /// Why a guest did not move.

@@ -34,13 +34,14 @@ pub(super) fn rest_after(shared: &Shared, took: Duration) -> Duration {
     of(shared).map_or(Duration::ZERO, |_| (took * RESTS).clamp(LEAST_REST, LONGEST_REST))
 }
 
-/// Returns when the machine is fit for a final pause. The rounds go on meanwhile.
+/// Returns when the machine is fit for a final pause, with how long it takes to compare all its
+/// memory. The rounds go on meanwhile.
 pub(super) async fn prepare(
     shared: &Shared,
     trusts_log: &TrustsLog,
     limit: Duration,
-) -> Result<()> {
-    let Some(devices) = of(shared) else { return Ok(()) };
+) -> Result<Option<Duration>> {
+    let Some(devices) = of(shared) else { return Ok(None) };
     devices.check_log().await?;
     let compares_all_in =
         side::until_disks_keep_up(shared).await?.and_then(|it| it.compares_all_in);
@@ -55,7 +56,7 @@ pub(super) async fn prepare(
         ))
         .into());
     }
-    Ok(())
+    Ok(Some(ask(devices.time_to_compare()).await?))
 }
 
 /// A VM that outruns its copy at its least share is let go for as long as it was tried, and then

@@ -61,6 +61,7 @@ pub struct Outbound {
     /// The last moment at which the final pause may begin.
     pause_by: Instant,
     deadline: Instant,
+    time_to_compare: Option<Duration>,
 }
 
 impl Outbound {
@@ -112,6 +113,7 @@ impl Outbound {
             min_progress,
             pause_by,
             deadline,
+            time_to_compare: None,
         }
     }
 
@@ -137,22 +139,23 @@ impl Outbound {
         let (shared, trusts_log) = (rounds.shared.clone(), rounds.trusts_log.clone());
         let prepare = async {
             near_the_end.notified().await;
+            let mut time_to_compare = None;
             if devices::of(&shared).is_some() {
                 clearance.send_replace(Clearance::Preparing);
-                devices::prepare(&shared, &trusts_log, self.max_blackout).await?;
+                time_to_compare = devices::prepare(&shared, &trusts_log, self.max_blackout).await?;
             }
             clearance.send_replace(Clearance::Awaited);
             let value = meanwhile.await;
             clearance.send_replace(Clearance::Given);
-            Ok(value)
+            Ok((value, time_to_compare))
         };
         let copy = self.copy_until_ready(&mut rounds, clearance.subscribe());
         let both = async { tokio::try_join!(biased; copy, prepare) };
         match timeout_at(self.pause_by, both).await {
             Ok(Err(cause)) => Err(cause),
-            Ok(Ok(((), value))) if Instant::now() <= self.pause_by => {
+            Ok(Ok(((), (value, time_to_compare)))) if Instant::now() <= self.pause_by => {
                 side::count_as_blackout(rounds.side.flow.first_stall, &mut shared.progress.lock());
-                self.rounds = Some(rounds);
+                (self.rounds, self.time_to_compare) = (Some(rounds), time_to_compare);
                 Ok(value)
             }
             _ if *clearance.borrow() == Clearance::Awaited => {
@@ -163,6 +166,18 @@ impl Outbound {
             }
             _ => Err(rounds.outrun.take().unwrap_or_else(|| self.out_of_time(&rounds))),
         }
+    }
+
+    /// The next final pause compares all of a VM's memory, if that `is_due` by the time that it takes.
+    pub fn compare_all_if(&mut self, is_due: impl FnOnce(Duration) -> bool) {
+        if let Some(rounds) = &mut self.rounds {
+            rounds.compares_all = self.time_to_compare.is_some_and(is_due);
+        }
+    }
+
+    /// How long the latest final pause spent on that.
+    pub fn compared_in(&self) -> Duration {
+        self.rounds.as_ref().map_or(Duration::ZERO, |rounds| rounds.compared_in)
     }
 
     /// Returns once the destination has all of the guest's memory. The caller holds the guest.

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stillpoint_api::Progress;
 use stillpoint_handoff::Word;
-use stillpoint_machine::{Flow, MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status};
+use stillpoint_machine::{
+    Flow, LastPages, MachineError, PAGE_BYTES, PageNumber, Saved, SavedAhead, Status,
+};
 use stillpoint_precopy::{Backlog, Convergence, Layout, Next, RoundEnd, Sample, Urgency};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
@@ -48,6 +50,10 @@ pub(super) struct Rounds {
     pub packers: Vec<Runner>,
     pub side: Side,
     pub trusts_log: TrustsLog,
+    /// The next final pause is to compare all memory, even with a log that is trusted.
+    pub compares_all: bool,
+    /// How long the latest took for that, if it did.
+    pub compared_in: Duration,
     /// Why the last try at a guest that writes too fast was given up.
     pub outrun: Option<TransferError>,
     /// The dirty log has been cleared for the first round.
@@ -80,6 +86,8 @@ impl Rounds {
             packers: Vec::new(),
             side: Side::default(),
             trusts_log: Arc::new(|| true),
+            compares_all: false,
+            compared_in: Duration::ZERO,
             outrun: None,
             has_begun: false,
             least_rest: Duration::ZERO,
@@ -255,8 +263,14 @@ impl Rounds {
         let shared = self.shared.clone();
         match devices::of(&shared) {
             Some(devices) => {
-                self.take_in(&devices.take_last_dirty((self.trusts_log)()).await?.pages)?;
-                shared.progress.lock().compared_bytes = Some(shared.machine.shape().memory_bytes);
+                let (began, trusts_log) =
+                    (Instant::now(), !self.compares_all && (self.trusts_log)());
+                let LastPages { pages, is_compared, .. } =
+                    devices.take_last_dirty(trusts_log).await?;
+                self.compared_in = if trusts_log { Duration::ZERO } else { began.elapsed() };
+                shared.progress.lock().compared_bytes =
+                    is_compared.then(|| shared.machine.shape().memory_bytes);
+                self.take_in(&pages)?;
             }
             None => self.harvest().await?,
         }

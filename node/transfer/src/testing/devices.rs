@@ -140,6 +140,10 @@ impl Devices for MemoryMachine {
         Ok(missed)
     }
 
+    async fn time_to_compare(&self) -> Result<std::time::Duration> {
+        Ok(std::time::Duration::ZERO)
+    }
+
     async fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
         let reading = if trusts_log { Reading::Logged } else { Reading::All };
         let last = self.tracked().take_last_dirty(reading)?;

@@ -49,6 +49,12 @@ fn emulate(config: &mut LabConfig) {
     config.env.push(("STILLPOINT_VM_ACCELERATOR", "tcg".into()));
 }
 
+/// Its hosts take every VM for too large to compare in a final pause.
+fn emulate_large(config: &mut LabConfig) {
+    emulate(config);
+    config.env.push(("STILLPOINT_LAB_LARGE_VMS", "1".into()));
+}
+
 async fn move_to_and_fro(lab: &Lab, cpu: &str, expected: Comparison) {
     lab.create(bare_guest(lab, cpu)).await;
     assert_has_every_write(lab).await;
@@ -73,7 +79,7 @@ async fn move_to_and_fro(lab: &Lab, cpu: &str, expected: Comparison) {
 #[tokio::test]
 async fn under_emulation_the_log_names_every_write_of_a_vcpu_and_of_direct_io() {
     let Some(lab) = lab_for("a bare guest's moves", emulate).await else { return };
-    move_to_and_fro(&lab, "qemu64", Comparison::EqualAfterHandoff).await;
+    move_to_and_fro(&lab, "qemu64", Comparison::EqualBeforeHandoff).await;
 }
 
 #[tokio::test]
@@ -92,8 +98,14 @@ async fn under_kvm_the_log_names_every_write_of_a_vcpu_and_of_direct_io() {
 }
 
 #[tokio::test]
+async fn under_emulation_the_log_alone_names_every_write_of_a_large_vm() {
+    let Some(lab) = lab_for("a large guest's moves", emulate_large).await else { return };
+    move_to_and_fro(&lab, "qemu64", Comparison::EqualAfterHandoff).await;
+}
+
+#[tokio::test]
 async fn a_vm_that_has_lost_a_write_is_held_until_an_operator_decides() {
-    let Some(lab) = lab_for("a lost write", emulate).await else { return };
+    let Some(lab) = lab_for("a lost write", emulate_large).await else { return };
     lab.create(bare_guest(&lab, "qemu64")).await;
     assert_has_every_write(&lab).await;
     let qemu = lab.guest_processes(Some(A))[0].children()[0].pid();
@@ -126,7 +138,7 @@ async fn a_vm_that_has_lost_a_write_is_held_until_an_operator_decides() {
 
 #[tokio::test]
 async fn the_next_daemon_compares_a_source_that_has_left() {
-    let Some(lab) = lab_for("a comparison by the next daemon", emulate).await else { return };
+    let Some(lab) = lab_for("a comparison by the next daemon", emulate_large).await else { return };
     lab.create(bare_guest(&lab, "qemu64")).await;
     let (id, reached) = lab.hold_at(Step::Committed, unhurried("g", B)).await;
     let outage = lab.fault(FaultKind::Kill, A).await;

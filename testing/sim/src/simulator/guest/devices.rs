@@ -343,20 +343,20 @@ impl Devices for Handle {
         .await
     }
 
+    async fn time_to_compare(&self) -> Result<Duration> {
+        let audit_takes = *self.computer().audit_takes.lock();
+        // Each try draws anew, so that the seeds have both kinds.
+        let is_large =
+            audit_takes.map_or_else(|| self.stage().dice.percent(60), |it| !it.is_zero());
+        Ok(if is_large { Duration::MAX } else { Duration::ZERO })
+    }
+
     async fn take_last_dirty(&self, trusts_log: bool) -> Result<LastPages> {
-        let stage = self.computer().truth.stage.clone();
-        // As under KVM.
-        let has_time = self.computer().audit_takes.lock().is_none() && stage.dice.percent(30);
         self.ask(move |copy| {
             if copy.state().hold_of(HoldKind::Migration).is_none() {
                 return Ok(LastPages { pages: copy.take_tracked_pages()?, ..Default::default() });
             }
-            let is_late = || stage.dice.percent(30);
-            let reading = match (trusts_log, has_time) {
-                (false, _) => Reading::All,
-                (true, true) => Reading::AllUntil(&is_late),
-                (true, false) => Reading::Logged,
-            };
+            let reading = if trusts_log { Reading::Logged } else { Reading::All };
             let last = copy.track(|it| it.tracker.take_last_dirty(reading))?;
             copy.board().note_misses(last.missed);
             copy.board().findings.is_compared = last.is_compared;

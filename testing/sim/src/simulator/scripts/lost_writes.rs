@@ -88,6 +88,35 @@ impl Scene {
 }
 
 #[test]
+fn a_vm_whose_comparison_fits_its_limit_never_runs_without_a_write_that_its_log_has_missed() {
+    play_with_devices(|scene| async move {
+        *scene.node(A).computer.audit_takes.lock() = Some(Duration::ZERO);
+        let id = scene.move_with_late_miss().await;
+        assert_eq!(scene.comparison_of(&id).await, Some(Comparison::EqualBeforeHandoff));
+        assert!(scene.has_missed_on_a().await);
+        assert!(scene.node(B).computer.processes()[0].inspect(runs));
+    });
+}
+
+/// See `journal/comparing-before-go.md`.
+#[test]
+#[should_panic(expected = "lacks writes from before the seal")]
+fn a_vm_that_is_too_large_to_compare_first_never_runs_without_such_a_write() {
+    play_with_devices(|scene| async move {
+        scene.move_with_late_miss().await;
+    });
+}
+
+#[test]
+fn a_move_counts_no_memory_as_compared_that_its_final_pause_has_not_read() {
+    play_with_devices(|scene| async move {
+        let id = scene.start(unhurried(B)).await;
+        let done = scene.until_migration(&id, |it| it.progress.phase == Phase::Done).await;
+        assert_eq!((done.outcome, done.progress.compared_bytes), (Some(Outcome::Committed), None));
+    });
+}
+
+#[test]
 fn a_lost_write_holds_the_guest_until_it_is_resumed_and_raises_every_alarm() {
     play_with_devices(|scene| async move {
         let id = scene.lose_a_write().await;
