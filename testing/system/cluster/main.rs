@@ -37,6 +37,7 @@ mod moves;
 mod network;
 mod nights;
 mod oom;
+mod open_bugs;
 mod placement;
 mod power;
 mod rebalances;

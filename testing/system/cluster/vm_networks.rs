@@ -1,6 +1,7 @@
 //! A VM keeps its network. Each test has a namespace of its own, whose one bridge all hosts share.
 
 mod hooks;
+mod open_bugs;
 mod open_vswitch;
 
 use std::io::Read;
@@ -37,12 +38,9 @@ async fn lab_with_bridge_and(
 ) -> Option<Lab> {
     const INSIDE: &str = "TEST_HAS_OWN_NETWORK";
     if std::env::var_os(INSIDE).is_none() {
-        let mut again = Command::new("unshare");
-        again.args(["--map-root-user", "--net"]).arg(std::env::current_exe().unwrap());
-        again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
-        let output = again.env(INSIDE, "1").stderr(Stdio::inherit()).output().unwrap();
-        let report = String::from_utf8_lossy(&output.stdout);
-        assert!(report.contains("ok. 1 passed"), "{report}");
+        run_again_under(
+            Command::new("unshare").args(["--map-root-user", "--net"]).env(INSIDE, "1"),
+        );
         return None;
     }
     sh("ip link set lo up; ip link add up0 up mtu 9000 type veth peer name switch mtu 9000");

@@ -1,5 +1,6 @@
 //! A lab for one test, and the steps and assertions that tests share.
 
+mod again;
 mod cli;
 mod guests;
 mod migrations;
@@ -8,6 +9,7 @@ use std::fmt::Debug;
 use std::ops::Deref;
 use std::time::{Duration, Instant};
 
+pub use again::*;
 pub use cli::*;
 pub use guests::*;
 pub use migrations::*;

@@ -1,5 +1,7 @@
 //! Cards that a host's hook plugs in, and the call `activate`.
 
+mod open_bugs;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 

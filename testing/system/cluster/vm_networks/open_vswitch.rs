@@ -1,5 +1,7 @@
 //! The package's hook, on Open vSwitch's userspace datapath. Each host has a bridge of that switch.
 
+mod open_bugs;
+
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::path::Path;

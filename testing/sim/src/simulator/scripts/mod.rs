@@ -22,6 +22,7 @@ mod lost_records;
 mod lost_writes;
 mod notices;
 mod old_turns;
+mod open_bugs;
 mod patches;
 mod pause_budget;
 mod recoveries;
