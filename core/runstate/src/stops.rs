@@ -29,6 +29,9 @@ pub struct Stops {
     /// Its pauses with a time to live. They matter only to a guest that keeps its id.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub leases: Vec<Arc<Hold>>,
+    /// The stamp of a reboot that has yet to happen. It matters only to saved memory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reboot: Option<Epoch>,
     /// The guest's [clock](State::clock), if any of this has a time on it.
     #[serde(skip_serializing_if = "Duration::is_zero")]
     pub clock: Duration,
@@ -50,6 +53,9 @@ pub struct Stops {
     /// Its saved memory is of a guest that had lost writes, so a recovery holds it. No copy has it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lacks_writes: bool,
+    /// No copy of the guest has run since its memory was saved. No copy has it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_stood_still: bool,
     /// Becomes the successor's [`State::loaded_by`]. No copy has it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
@@ -104,6 +110,12 @@ impl Stops {
         (&self.holds, self.suspended_at, self.shutdown)
     }
 
+    /// Those of its holds, leases, suspension and shutdown.
+    pub fn stamps(&self) -> Vec<Epoch> {
+        let holds = self.holds.iter().chain(&self.leases).map(|hold| hold.epoch);
+        holds.chain(self.suspended_at).chain(self.shutdown.map(|it| it.epoch)).collect()
+    }
+
     /// Whether the two agree in their lasting stops and drastic requests.
     pub fn is_like(&self, other: &Self) -> bool {
         self.lasting() == other.lasting()
@@ -136,6 +148,17 @@ impl Stops {
         self.suspended_at.take_if(|stamp| other.suspended_at != Some(*stamp));
         self.shutdown.take_if(|own| other.shutdown.is_none_or(|it| it.epoch != own.epoch));
         count(self) < before
+    }
+
+    /// Catches up with a start or a reboot that was answered with this stamp, and that no copy has.
+    pub fn follow_boot(&mut self, stamp: Epoch, is_reboot: bool) {
+        if stamp > self.epoch {
+            if is_reboot || self.is_powered_off() {
+                self.holds.retain(|hold| !hold.kind.is_halt());
+                self.reboot = Some(stamp);
+            }
+            self.shutdown = None;
+        }
     }
 
     /// Whether a request with this id and command can end or shorten one of them.
@@ -216,6 +239,7 @@ impl State {
             holds,
             shutdown,
             suspended_at: self.suspended_at,
+            reboot: self.hold_of(HoldKind::Reboot).map(|hold| hold.epoch),
             ..Stops::default()
         }
     }

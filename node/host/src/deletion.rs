@@ -111,7 +111,12 @@ impl Host {
             if let Some(ticket) = self.refresh(&copy).await?.tenure.ticket() {
                 copy.machine.order(&Order::Abandon(ticket.attempt), GUEST_PATIENCE).await?;
             }
-            copy.machine.order(&Order::Delete, GUEST_PATIENCE).await
+            let ended = copy.machine.order(&Order::Delete, GUEST_PATIENCE).await;
+            if ended.is_ok() {
+                // It has taken commands until now.
+                self.send_last_stops(&copy).await;
+            }
+            ended
         });
         let is_silent = match agreed.await.unwrap_or(Err(MachineError::Silent)) {
             Ok(_) | Err(MachineError::Refused(Refusal::Ended)) => false,

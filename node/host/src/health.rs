@@ -15,6 +15,9 @@ use tracing::{info, warn};
 use crate::{Host, VmPlatform};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
+/// A damaged file is replaced at once. Its problem stays for so long, so that the log has it, and a
+/// controller can make up for what was lost before the host takes a guest.
+const DAMAGE_SHOWS_FOR: Duration = Duration::from_secs(30);
 
 /// The real machine under the daemon.
 #[async_trait]
@@ -96,6 +99,8 @@ pub enum Ailment {
     Disk,
     LocalFolder,
     RuntimeFolder,
+    /// This file of records is damaged, or cannot be read.
+    Records(&'static str),
     Start,
     /// It keeps a stopped copy that it cannot put in a file.
     Save(AttemptId),
@@ -107,6 +112,7 @@ impl Ailment {
             Self::Disk => "disk_failing",
             Self::LocalFolder => "local_folder_failing",
             Self::RuntimeFolder => "runtime_folder_failing",
+            Self::Records(_) => "records_damaged",
             Self::Start => "cannot_start_guests",
             Self::Save(_) => "cannot_save",
         }
@@ -198,6 +204,15 @@ impl Host {
         }
         self.beat_now.notify_one();
         true
+    }
+
+    pub(crate) fn report_damage(&self, file: &'static str) {
+        let (this, ailment) = (self.shared(), Ailment::Records(file));
+        self.diagnose(ailment, Err(format!("{} was damaged", self.disk.path(file))));
+        spawn(async move {
+            sleep(DAMAGE_SHOWS_FOR).await;
+            this.diagnose(ailment, Ok(()));
+        });
     }
 
     /// Why a guest's process did not start. If no other would, the caller may go to another host.

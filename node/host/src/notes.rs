@@ -1,9 +1,10 @@
 //! What a daemon writes down for the next one.
 //!
-//! Notes only spare waiting and guessing. They are written in the background, and an old or missing
-//! file is never unsafe.
+//! Notes are written in the background, and whoever counts on one waits for the disk. A file may be
+//! old, so a daemon that knows that it has lost some [doubts the rest](Notes::doubt).
 
 pub mod files;
+pub mod lines;
 pub mod log;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -46,6 +47,9 @@ pub struct Notes {
     /// The notes were lost while guests ran. A ledger that is itself gathering cannot make up for that.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lacks_revocations: bool,
+    /// This daemon has found their file damaged, and has yet to say so.
+    #[serde(skip)]
+    were_damaged: bool,
     /// The digest of a current controller's revocations, of which the host may lack some.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unfetched: Option<u64>,
@@ -118,6 +122,13 @@ struct Grave {
 }
 
 impl Notes {
+    /// For notes whose later editions may have been lost.
+    fn doubt(&mut self) {
+        self.lacks_revocations = true;
+        // These prove an abort only if they are the last word.
+        self.is_uncleared = Recent::default();
+    }
+
     pub fn add_deletion(&mut self, guest: GuestFacts, generation: Option<u64>) {
         self.deleted.insert(guest.id);
         match generation {
@@ -152,7 +163,7 @@ impl Notes {
     }
 
     /// For a guest that has been recovered since the copy that was deleted here.
-    pub fn drop_deletion(&mut self, guest: GuestId) {
+    fn drop_deletion(&mut self, guest: GuestId) {
         self.deleted.remove(&guest);
         self.witnessed.forget(guest);
         self.deleted_at.remove(&guest);
@@ -182,6 +193,32 @@ impl Notes {
 
     pub fn resident(&self, guest: GuestId) -> Option<&GuestFacts> {
         self.residents.get(&guest).map(|(facts, _)| facts)
+    }
+
+    /// A deletion stays if it is of a later copy than the one that a controller was `told` of.
+    pub fn drop_superseded(&mut self, guests: &[GuestId], told: &[(GuestId, u64)]) {
+        for &guest in guests {
+            let own = self.generation_deleted(guest).max(self.witnessed.generation(guest));
+            if !told.iter().any(|(id, at)| *id == guest && Some(*at) < own) {
+                self.drop_deletion(guest);
+            }
+        }
+    }
+
+    /// The ledger has noted them. A guest may have restarted here since its death, and been deleted.
+    pub fn forget_ends(&mut self, guests: &[GuestId], deaths: &[(GuestId, u64)]) {
+        let deaths = BTreeMap::from_iter(deaths.iter().copied());
+        for &guest in guests {
+            let Some(died_at) = deaths.get(&guest) else {
+                self.deleted.remove(&guest);
+                self.witnessed.forget(guest);
+                self.forget_resident(guest);
+                continue;
+            };
+            if self.residents.get(&guest).is_some_and(|(_, at)| at <= died_at) {
+                self.forget_resident(guest);
+            }
+        }
     }
 
     pub fn forget_resident(&mut self, guest: GuestId) {

@@ -494,13 +494,12 @@ impl HostService for Host {
         _: Context,
         guests: Vec<GuestId>,
         superseded: Option<Vec<GuestId>>,
+        deaths: Option<Vec<(GuestId, u64)>>,
+        deleted_at: Option<Vec<(GuestId, u64)>>,
     ) -> Result<()> {
         self.note(|notes| {
-            superseded.into_iter().flatten().for_each(|guest| notes.drop_deletion(guest));
-            notes.deleted.retain(|guest| !guests.contains(guest));
-            guests.iter().for_each(|guest| notes.witnessed.forget(*guest));
-            // One that has come back since is noted again at the next heartbeat.
-            guests.iter().for_each(|guest| notes.forget_resident(*guest));
+            notes.drop_superseded(&superseded.unwrap_or_default(), &deleted_at.unwrap_or_default());
+            notes.forget_ends(&guests, &deaths.unwrap_or_default());
         });
         Ok(())
     }

@@ -39,6 +39,10 @@ impl Witnessed {
         self.0.contains_key(&guest)
     }
 
+    pub fn generation(&self, guest: GuestId) -> Option<u64> {
+        self.0.get(&guest)?.1
+    }
+
     pub fn forget(&mut self, guest: GuestId) {
         self.0.remove(&guest);
     }

@@ -577,6 +577,8 @@ impl HostService for LightHost {
         _: Context,
         guests: Vec<GuestId>,
         _: Option<Vec<GuestId>>,
+        _: Option<Vec<(GuestId, u64)>>,
+        _: Option<Vec<(GuestId, u64)>>,
     ) -> Result<()> {
         self.state.lock().deleted.retain(|id| !guests.contains(id));
         Ok(())

@@ -13,10 +13,9 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, CommandCall, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Command, DeliveryId, Epoch, Request};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use self::uncopied::reminder_of;
-pub use self::uncopied::{reminds_of, uncopied_stops};
+pub use self::uncopied::{Reminder, reminds_of, uncopied_stops};
 use self::withdrawals::Withdrawals;
 use crate::Entropy;
 use crate::traffic::Traffic;
@@ -119,6 +118,12 @@ impl Courier {
             outcome = route.deliver(guest, &request, deadline).await;
         }
         under_way.finish(&outcome);
+        if let Ok(answer) = &outcome
+            && D::OUTLIVES_GUESTS
+            && let Err(problem) = self.remember(route, guest, &request, answer, deadline).await
+        {
+            outcome = Err(problem);
+        }
         if let (true, Err(problem)) = (is_pause, &mut outcome) {
             self.withdraw(route, guest, request, problem).await;
         } else if D::OUTLIVES_GUESTS
@@ -130,22 +135,38 @@ impl Courier {
                 let detail = "the stop is over, but too few hosts know that; repeat the call";
                 return Err(Problem::unreachable(detail));
             }
-        } else if let Ok(Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable }) =
-            outcome
-            && D::OUTLIVES_GUESTS
-            && durable != Some(true)
-        {
-            if self.withdrawals.is_crowded(guest) {
-                if let Ok(Answer::Held { .. }) = outcome {
-                    self.withdrawals.note_uncopied_pause(guest, epoch, request.id);
-                }
-            } else if request.command.stops_for_good() {
-                let stored =
-                    self.withdrawals.see_through(route, guest, reminder_of(request, epoch));
-                let _ = timeout(STORE_WITHIN, stored).await;
-            }
         }
         outcome
+    }
+
+    /// Stores a reminder of a command that only its host knows. Fails if that is still so at the
+    /// deadline, since another controller could then restart the guest without it.
+    async fn remember<D: Deliver>(
+        &self,
+        route: &Arc<D>,
+        guest: GuestId,
+        request: &Request,
+        answer: &Answer,
+        deadline: Instant,
+    ) -> Result<()> {
+        let (Answer::Held { epoch, durable, .. } | Answer::Accepted { epoch, durable }) = *answer
+        else {
+            return Ok(());
+        };
+        let is_crowded = self.withdrawals.is_crowded(guest);
+        if is_crowded && durable != Some(true) && matches!(answer, Answer::Held { .. }) {
+            self.withdrawals.note_uncopied_pause(guest, epoch, request.id.clone());
+        }
+        let Some(kind) = Reminder::of(&request.command).filter(|_| answer.is_uncopied()) else {
+            return Ok(());
+        };
+        let reminder = if is_crowded { Reminder::More } else { kind }.request(&request.id, epoch);
+        let stored = self.withdrawals.remind(route, guest, reminder);
+        timeout_at(deadline.max(Instant::now() + STORE_WITHIN), stored).await.map_err(|_| {
+            Problem::unreachable(
+                "neither the ledger nor enough hosts could record the command; repeat the call",
+            )
+        })
     }
 
     fn remember_stamp(&self, guest: GuestId, epoch: Epoch) {

@@ -31,7 +31,7 @@ mod traffic;
 pub use attempts::{LOST_WRITES_HOLDER, Mandate, Report, Shortfall, Statement};
 pub use bearer::{current_bearer, on_behalf_of};
 pub use delay::RecentDelay;
-pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Shelf, reminds_of, uncopied_stops};
+pub use delivery::{COMMAND_BUDGET, Courier, Deliver, Reminder, Shelf, reminds_of, uncopied_stops};
 pub use disks::*;
 pub use entropy::Entropy;
 pub use hearing::{KNOCK_PATIENCE, SignOfLife, SignsOfLife, Stray, Wanted};

@@ -196,9 +196,13 @@ service!(HostService, HostClient, HostCall, serve_host {
     fn inventory(with_graves: bool, barred: Vec<GuestId>, auditor: Option<Incarnation>) -> Inventory;
     /// Changes and reads the host's part of the signed record.
     fn exchange(offer: record::Offer) -> record::Holdings;
-    /// The ledger has noted these deletions. The `superseded` ones ended only a copy from before
-    /// a recovery, and say nothing of the guest.
-    fn forget_deleted(guests: Vec<GuestId>, superseded: Option<Vec<GuestId>>) -> ();
+    /// The ledger has noted the ends of these guests: deletions, unless they are among the `deaths`. The
+    /// `superseded` deletions ended only a copy from before a recovery, and say nothing of the guest.
+    /// This call may be late, so it has the generations that the inventory gave.
+    fn forget_deleted(
+        guests: Vec<GuestId>, superseded: Option<Vec<GuestId>>,
+        deaths: Option<Vec<(GuestId, u64)>>, deleted_at: Option<Vec<(GuestId, u64)>>
+    ) -> ();
     /// Refuses a token that the host knows to be revoked.
     fn judge(token: Option<String>) -> ();
     fn stats() -> HostStats;

@@ -141,6 +141,9 @@ pub struct Traces {
     pub claimed_by: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stops: Option<crate::KeptStops>,
+    /// It may have a copy of them on its disk, which it has yet to read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub are_stops_unread: bool,
 }
 
 /// For any other guest, and any other name, the host's [`Traces`] are empty.

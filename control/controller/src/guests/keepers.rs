@@ -50,7 +50,7 @@ impl Controller {
         let ask = |name: String| async move {
             let peer = self.store.view().hosts.get(&name).filter(|it| it.is_up())?.peer()?;
             let traces = self.host_client(&peer, budget).traces(id, None, None).await.ok()?;
-            Some((name, traces.stops))
+            (!traces.are_stops_unread).then_some((name, traces.stops))
         };
         let neighbours = self.store.view().neighbours(host).into_iter().map(|it| it.name);
         let first = BTreeSet::from_iter(neighbours.chain([host.into()]));

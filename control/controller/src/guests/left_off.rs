@@ -63,7 +63,10 @@ impl Controller {
         let ask = |host: String| async move {
             let peer = self.peer_named(&host)?;
             let traces = self.host_client(&peer, ASK_BUDGET).traces(id, None, None).await?;
-            Ok::<_, Problem>(traces.stops)
+            match traces.are_stops_unread {
+                true => Err(Problem::unsent(format!("{host} has not read its copies of stops"))),
+                false => Ok(traces.stops),
+            }
         };
         // Its own disk lags while its stops change often, and may have been wiped.
         let own = ask(host.clone()).await?;

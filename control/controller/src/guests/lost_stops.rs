@@ -48,7 +48,7 @@ impl Controller {
             match traces {
                 Ok(traces) if may_have_served(&traces, request) => Ok(true),
                 // A process may yet be saved.
-                Ok(traces) if !traces.has_process => Ok(false),
+                Ok(traces) if !traces.has_process && !traces.are_stops_unread => Ok(false),
                 _ => Err(host),
             }
         };

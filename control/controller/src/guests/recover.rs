@@ -21,6 +21,7 @@ use tracing::warn;
 use super::create::name_taken;
 use super::disks::OlderDisks;
 use super::rescues::{self, RESERVATION_GRACE};
+use super::restart::is_latest;
 use super::slow_disks::{LONGEST_WORK, Work};
 use super::survey::{ASK_BUDGET, Choice, Survey};
 use crate::Controller;
@@ -241,8 +242,13 @@ impl Controller {
         for host in unanswered {
             warn!(guest = guest.facts.name, host, "recovering without the word of an excused host");
         }
+        let era = self.store.era(&self.store.view());
+        let has_stood_still = never_ran_on || is_latest(&self.store.view(), &guest, &choice, era);
         let stops = second.stops_since(&self.store.view(), &guest, &choice);
         let mut stops = stops.filter(|_| !never_ran_on);
+        if has_stood_still {
+            stops.get_or_insert_default().has_stood_still = true;
+        }
         if guest.lacks_writes {
             stops.get_or_insert_default().lacks_writes = true;
         }

@@ -9,8 +9,8 @@ use std::time::Duration;
 use stillpoint_api::{Code, LogEvent, Problem, Recover, Result};
 use stillpoint_handoff::restart::SavedCopy;
 use stillpoint_handoff::{Era, GuestId, Mark, Side};
-use stillpoint_protocol::{RestartOrder, most_of};
-use stillpoint_runstate::{Epoch, Stops, moves_of, recovered_generation};
+use stillpoint_protocol::{RestartOrder, StopsCopy, most_of};
+use stillpoint_runstate::{Epoch, Stops, is_same_recovery, moves_of, recovered_generation};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::guests::time_to_fill;
 use stillpoint_state::key::Key;
@@ -104,7 +104,7 @@ fn check_is_due(view: &View, guest: &GuestRecord) -> Result<()> {
 }
 
 /// Whether the guest has provably never run since that copy was saved.
-fn is_latest(view: &View, guest: &GuestRecord, saved: &Choice, era: Era) -> bool {
+pub(super) fn is_latest(view: &View, guest: &GuestRecord, saved: &Choice, era: Era) -> bool {
     let Some(attempt) = view.losses.attempts(guest.facts.id).next_back() else { return false };
     let record = &view.attempts[&attempt];
     let is_of_this_era = record.terms.as_ref().is_some_and(|it| it.ledger_term == era.term)
@@ -149,8 +149,13 @@ fn is_forgotten(view: &View, guest: &GuestRecord, survey: &Survey) -> bool {
         let lacks_it = |host: &&String| {
             !survey.lacks_word_of(view, host) && !copies.0.contains_key(host.as_str())
         };
-        newest.kept_by.iter().filter(lacks_it).count() >= most_of(newest.kept_by.len())
-            && copies.0.values().all(|it| !it.is_fresh)
+        let is_lost = |copy: &StopsCopy| {
+            copy.kept_by.iter().filter(lacks_it).count() >= most_of(copy.kept_by.len())
+        };
+        // After a move, or a change of neighbours, the new keepers may not have written one yet.
+        let has_lasted =
+            |it: &StopsCopy| is_same_recovery(it.generation, newest.generation) && !is_lost(it);
+        copies.0.values().all(|it| !it.is_fresh && !has_lasted(&it.copy))
     });
     let all_answer = survey.off.is_empty() && survey.silent_keepers.is_empty();
     had_copies && all_answer && guest.rescued.is_none() && is_gone

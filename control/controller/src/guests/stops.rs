@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stillpoint_api::GuestState;
-use stillpoint_protocol::{KeptStops, StopsCopy, most_of, uncopied_stops};
+use stillpoint_protocol::{KeptStops, Reminder, StopsCopy, most_of, reminds_of, uncopied_stops};
 use stillpoint_runstate::{Archive, DeliveryId, Epoch, HoldKind, Stops};
 use stillpoint_state::records::GuestRecord;
 use stillpoint_state::view::View;
@@ -17,10 +17,13 @@ impl Copies<'_> {
     pub fn newest(&self) -> Option<&StopsCopy> {
         // A keeper of 0.5.0 drops a part of each.
         let is_whole = |it: &StopsCopy| !it.stops.served.is_empty() || !it.stops.leases.is_empty();
-        self.0
-            .values()
-            .map(|kept| &kept.copy)
-            .max_by_key(|copy| (copy.version(), is_whole(copy), copy.stops.clock))
+        // Of copies that disagree, the one with more stops is the safer.
+        let rank = |it: &&StopsCopy| {
+            let stops = (!it.stops.is_in_doubt).then(|| it.stops.stamps().len());
+            // A keeper of 0.6.0 drops the reboot.
+            (it.version(), is_whole(it), stops, it.stops.reboot, it.stops.clock)
+        };
+        self.0.values().map(|kept| &kept.copy).max_by_key(rank)
     }
 
     /// The hosts that can vouch for the newest copy.
@@ -28,12 +31,26 @@ impl Copies<'_> {
         self.newest().map(|copy| copy.kept_by.iter().cloned().collect()).unwrap_or_default()
     }
 
-    /// The copies of that generation whose hosts have restarted, and lost the later ones.
+    /// The copies whose hosts have restarted, and lost later ones that may be newer than `newest`.
     fn doubted(&self, newest: &StopsCopy) -> impl Iterator<Item = &Stops> {
-        let copies = self.0.values().map(|it| &it.copy);
+        // No later stop has counted on a former keeper, and a mark stands only for its own edition.
+        let is_past = move |host: &str, mark: &StopsCopy| match newest.kept_by.contains(host) {
+            true => mark.edition < newest.edition && mark.stops.epoch < newest.stops.epoch,
+            false => mark != newest,
+        };
+        let copies = self.0.iter().filter(move |(host, kept)| !is_past(host, &kept.copy));
         copies
+            .map(|(_, kept)| &kept.copy)
             .filter(|it| it.stops.is_in_doubt && it.generation == newest.generation)
             .map(|it| &it.stops)
+    }
+
+    /// Whether another copy of its version has other stops, so that one of the two is damaged.
+    fn dispute(&self, newest: &StopsCopy) -> bool {
+        let copies = self.0.values().map(|it| &it.copy);
+        let mut twins =
+            copies.filter(|it| it.version() == newest.version() && !it.stops.is_in_doubt);
+        twins.any(|it| it.stops.stamps() != newest.stops.stamps())
     }
 
     /// Whether a later durable stop would have reached one of these hosts. One disk may be old.
@@ -69,6 +86,7 @@ impl Copies<'_> {
         };
         let is_last = newest.generation >= generation
             && self.vouch_for(newest)
+            && !self.dispute(newest)
             && !view.ignores_stops(&newest.host);
         let mut stops = Stops { is_in_doubt: !is_last, ..self.stops_of(view, newest) };
         // A stop that one of them lacks may have ended. If not, the hold of doubt stands for it.
@@ -86,13 +104,22 @@ impl Copies<'_> {
     }
 }
 
-/// Whether a controller has passed on a stop that these lack, as does a saved copy of that epoch.
-fn lacks_a_stop(view: &View, guest: &GuestRecord, stops: &Stops, saved: Epoch) -> bool {
+/// Adds what controllers have passed on, and neither these stops nor a copy `saved` at that epoch have.
+fn with_reminders(view: &View, guest: &GuestRecord, mut stops: Stops, saved: Epoch) -> Stops {
     let key = |delivery| (guest.facts.id, DeliveryId(delivery));
     let stored = view.withdrawals.range(key(0)..=key(u128::MAX)).map(|(_, it)| &it.record);
     // A renewal has the stamp of its hold.
     let is_a_lease = |stamp| stops.leases.iter().any(|hold| hold.epoch == stamp);
-    uncopied_stops(stored).any(|stamp| stamp > stops.epoch.max(saved) || is_a_lease(stamp))
+    let is_lacking = |stamp| stamp > stops.epoch.max(saved) || is_a_lease(stamp);
+    stops.is_in_doubt |= guest.stops_unknown || uncopied_stops(stored.clone()).any(is_lacking);
+    let mut reminders = Vec::from_iter(stored.filter_map(reminds_of).filter(|it| it.1 > saved));
+    reminders.sort_by_key(|(_, stamp)| *stamp);
+    for (kind, stamp) in reminders {
+        if matches!(kind, Reminder::Start | Reminder::Reboot) {
+            stops.follow_boot(stamp, kind == Reminder::Reboot);
+        }
+    }
+    stops
 }
 
 impl Survey {
@@ -103,8 +130,7 @@ impl Survey {
             true => Stops { is_in_doubt: view.ignores_stops(&guest.host), ..Stops::default() },
             false => self.copies_of_stops().last_stops(view, possible),
         };
-        let may_lack_one = guest.stops_unknown || lacks_a_stop(view, guest, &stops, 0);
-        Stops { is_in_doubt: stops.is_in_doubt || may_lack_one, ..stops }
+        with_reminders(view, guest, stops, 0)
     }
 
     /// What its create asked for, if no host knows of anything later.
@@ -115,8 +141,10 @@ impl Survey {
     /// None if the `saved` copy has them all.
     pub fn stops_since(&self, view: &View, guest: &GuestRecord, saved: &Choice) -> Option<Stops> {
         let mut stops = self.last_stops_beside(view, guest, saved);
+        stops.reboot.take_if(|stamp| *stamp <= saved.rescue.epoch);
         if stops.epoch <= saved.rescue.epoch {
-            stops = Stops { is_in_doubt: stops.is_in_doubt, ..Stops::default() };
+            stops =
+                Stops { is_in_doubt: stops.is_in_doubt, reboot: stops.reboot, ..Stops::default() };
         }
         (stops != Stops::default()).then_some(stops)
     }
@@ -139,8 +167,7 @@ impl Survey {
         {
             stops.is_in_doubt = false;
         }
-        stops.is_in_doubt |= guest.stops_unknown || view.ignores_stops(other);
-        stops.is_in_doubt |= lacks_a_stop(view, guest, &stops, saved.rescue.epoch);
-        stops
+        stops.is_in_doubt |= view.ignores_stops(other);
+        with_reminders(view, guest, stops, saved.rescue.epoch)
     }
 }

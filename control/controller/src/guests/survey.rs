@@ -290,7 +290,7 @@ impl Controller {
             !suspects.contains(host) && cause.code != Code::NotFound
         };
         let bystanders = survey.unanswered.extract_if(.., is_bystander);
-        survey.silent_keepers = bystanders.map(|(host, _)| host).collect();
+        survey.silent_keepers.extend(bystanders.map(|(host, _)| host));
         // An order to start the guest may still be on its way to these.
         self.store.view().haunts_of(guest).iter().for_each(|host| _ = survey.blank.remove(host));
         survey.was_never_copied =
@@ -357,7 +357,10 @@ impl Controller {
             (name, traces)
         };
         let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
-        while let Some((host, answer)) = answers.next().await {
+        while let Some((host, mut answer)) = answers.next().await {
+            if answer.as_mut().is_ok_and(|it| std::mem::take(&mut it.are_stops_unread)) {
+                survey.silent_keepers.insert(host.clone());
+            }
             let is_blank = |it: &Traces| Traces { stops: None, ..it.clone() } == Traces::default();
             survey.blank.extend(answer.as_ref().is_ok_and(is_blank).then(|| host.clone()));
             match answer {

@@ -1,5 +1,6 @@
 //! An audit: fetches a host's inventory, puts the ledger right, and tells the host its own entry.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stillpoint_api::{Problem, Result};
@@ -191,13 +192,7 @@ impl Controller {
             // The next heartbeat asks for this again, so a full disk need not fail the audit.
             let _ = self.host_client(peer, CALL_BUDGET).outdate_rescues(guest, below).await;
         }
-        let mut noted = repair::noted_deletions(&self.store.view(), &inventory.deleted);
-        noted.extend(forgotten::noted_dead(&self.store.view(), name, inventory));
-        let superseded = Vec::from_iter(ownership::superseded(&self.store.view(), name, inventory));
-        if !noted.is_empty() || !superseded.is_empty() {
-            self.publish_ends(&noted).await;
-            self.host_client(peer, CALL_BUDGET).forget_deleted(noted, Some(superseded)).await?;
-        }
+        self.tell_noted_ends(name, peer, inventory).await?;
         if !has_joined && !self.store.view().is_gathering() {
             // If the ledger were lost now, nothing would say that the host must be waited for.
             let others = self.publish([Subject::Host(name.into()), Subject::Holder(name.into())]);
@@ -205,6 +200,27 @@ impl Controller {
         }
         self.note_digests(name, self.tell_own(name, peer, has).await?);
         Ok(())
+    }
+
+    async fn tell_noted_ends(&self, name: &str, peer: &Peer, inventory: &Inventory) -> Result<()> {
+        let noted_dead = || forgotten::noted_dead(&self.store.view(), name, inventory);
+        let (deleted, dead) =
+            (repair::noted_deletions(&self.store.view(), &inventory.deleted), noted_dead());
+        let superseded = Vec::from_iter(ownership::superseded(&self.store.view(), name, inventory));
+        if deleted.is_empty() && dead.is_empty() && superseded.is_empty() {
+            return Ok(());
+        }
+        self.publish_ends(&[&deleted[..], &dead].concat()).await;
+        // A host of 0.6.0 takes a death for a deletion, so it is told of none that has restarted there.
+        let dead = &BTreeSet::from_iter(dead) & &BTreeSet::from_iter(noted_dead());
+        let deaths = inventory.dead.iter().map(|(facts, generation)| (facts.id, *generation));
+        let deaths =
+            Vec::from_iter(deaths.filter(|(id, _)| dead.contains(id) && !deleted.contains(id)));
+        let guests = deleted.into_iter().chain(deaths.iter().map(|(id, _)| *id)).collect();
+        let deleted_at = inventory.deleted_at.iter().filter(|(id, _)| superseded.contains(id));
+        let deleted_at = deleted_at.copied().collect();
+        let host = self.host_client(peer, CALL_BUDGET);
+        host.forget_deleted(guests, Some(superseded), Some(deaths), Some(deleted_at)).await
     }
 
     /// Has the next audit file facts that only this answer has brought, as it would a heartbeat's.

@@ -117,9 +117,21 @@ impl Authority {
     }
 
     /// Gives a recovered or new guest, before its first step, the stops that the lost one had.
-    /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt.
+    /// They keep their stamps and owners. Those of epoch 0 say nothing but their doubt, and a reboot.
     pub fn inheriting(mut self, stops: Stops) -> Self {
         let (was_off, state) = (self.state.run_state() == RunState::Stopped, &mut self.state);
+        // Only `recovered` leaves this as the last event.
+        let has_saved_memory =
+            self.history.0.back().is_some_and(|it| matches!(it.change, Change::MovedFrom(_)));
+        // Another copy may have counted on, and may have run once a lease had lapsed there.
+        let may_have_run = has_saved_memory && !stops.has_stood_still;
+        if may_have_run {
+            state.restarts = Some(state.generation >> MOVE_BITS);
+        }
+        let is_unsure = |hold: &Hold| may_have_run && hold.until.is_some();
+        state
+            .holds_mut()
+            .for_each(|hold| hold.is_broken |= hold.owner.is_some() && is_unsure(hold));
         state.loaded_by = stops.loaded_by;
         state.clock_offset_s = stops.clock_offset_s.or(state.clock_offset_s);
         // Their times are on that clock, so each has at least the time that it had left.
@@ -135,20 +147,26 @@ impl Authority {
             }
             let is_a_stop =
                 |hold: &mut Arc<Hold>| hold.is_lasting() || hold.kind == HoldKind::Pause;
-            let saved = Vec::from_iter(state.holds.extract_if(.., is_a_stop).map(|it| it.epoch));
+            let whole = state.holds.extract_if(.., is_a_stop).filter(|it| !it.is_broken);
+            let whole = Vec::from_iter(whole.map(|it| it.epoch));
             for mut hold in stops.holds.into_iter().chain(stops.leases).map(Arc::unwrap_or_clone) {
                 hold.since = hold.since.min(state.clock);
-                hold.is_broken |= hold.owner.is_some() && !saved.contains(&hold.epoch);
+                hold.is_broken |=
+                    hold.owner.is_some() && (!whole.contains(&hold.epoch) || is_unsure(&hold));
                 state.holds.push(hold.into());
             }
             state.holds.sort_by_key(|hold| hold.epoch);
             (state.suspended_at, state.shutdown) = (stops.suspended_at, stops.shutdown);
             self.note_restart();
-            self.note_broken_holds();
         }
+        self.note_broken_holds();
         self.inherit_requests(&stops.served, stops.archive.as_deref(), stops.is_a_namesakes);
-        // Its saved memory is that of a machine which is off.
-        if was_off && self.state.run_state() != RunState::Stopped {
+        let has_rebooted = has_saved_memory && stops.reboot.is_some();
+        if has_rebooted && stops.epoch == 0 {
+            // It has overruled the saved copy's own halts and shutdown.
+            self.reboot_for_caller();
+        } else if (was_off || has_rebooted) && self.state.run_state() != RunState::Stopped {
+            // Its saved memory is that of a machine which is off, or from before a reboot.
             self.reboot("recovery");
         }
         for (is_due, holder) in

@@ -239,6 +239,16 @@ impl Attempts {
         figures.collect()
     }
 
+    /// Whether another host may have a whole copy of the guest, and save it if this one dies. Nothing
+    /// tells a source when the destination of a move that has failed gives its copy up.
+    pub fn may_have_left_a_copy(&self, guest: GuestId, generation: Option<u64>) -> bool {
+        self.traces.iter().any(|(id, trace)| {
+            let attempt = &trace.label.attempt;
+            attempt.guest.id == guest
+                && (self.parts.contains_key(id) || Some(attempt.ticket.generation) == generation)
+        })
+    }
+
     /// The other host of that attempt.
     pub fn peer_in(&self, id: AttemptId) -> Option<stillpoint_protocol::Peer> {
         self.traces.get(&id)?.label.peer.clone()

@@ -4,40 +4,39 @@
 
 use serde_json::Value;
 
+use super::lines::{self, Flaw};
+
 /// Begins a line whose record is an earlier line's.
 const SAME_RECORD: &[u8] = br#"{"has_same_record":true,"#;
 
-/// `stored` is a JSON object.
-pub(super) fn line(stored: &[u8], has_same_record: bool) -> Vec<u8> {
-    let start = if has_same_record { SAME_RECORD } else { b"{" };
-    [start, &stored[1..], b"\n"].concat()
+/// Marks a JSON object as one that leaves out the record.
+pub(super) fn with_same_record(stored: &[u8]) -> Vec<u8> {
+    [SAME_RECORD, &stored[1..]].concat()
 }
 
-/// The newest notes in such a file, as one JSON object.
+/// The newest notes in such a file, as one JSON object. Fails if it is damaged.
 pub fn newest_notes(file: &[u8]) -> serde_json::Result<Value> {
-    // As earlier releases wrote it, or an editor.
-    let error = match serde_json::from_slice(file) {
-        Ok(whole) => return Ok(whole),
-        Err(error) => error,
+    let (newest, flaw) = salvage(file);
+    let newest = newest.filter(|_| flaw < Some(Flaw::Damaged));
+    newest.ok_or_else(|| serde::de::Error::custom("the notes are damaged"))
+}
+
+/// The newest notes that its sound lines have.
+pub(super) fn salvage(file: &[u8]) -> (Option<Value>, Option<Flaw>) {
+    let (lines, flaw) = lines::read(file);
+    let newest = || {
+        let mut newest: Value = serde_json::from_slice(lines.last()?).ok()?;
+        let fields = newest.as_object_mut()?;
+        fields.remove("sum");
+        if fields.remove("has_same_record").is_some()
+            && let Some(line) = lines.iter().rfind(|line| !line.starts_with(SAME_RECORD))
+        {
+            let mut older: Value = serde_json::from_slice(line).ok()?;
+            *newest.pointer_mut("/notes/record")? = older.pointer_mut("/notes/record")?.take();
+        }
+        Some(newest)
     };
-    let mut lines = Vec::from_iter(file.split_inclusive(|byte| *byte == b'\n'));
-    // A power cut may have torn the last of the further lines, on which nobody has then counted.
-    if let [_, .., last] = lines[..]
-        && serde_json::from_slice::<serde::de::IgnoredAny>(last).is_err()
-    {
-        lines.pop();
-    }
-    let with_record = lines.iter().rfind(|line| !line.starts_with(SAME_RECORD));
-    let Some((last, with_record)) = lines.last().zip(with_record) else { return Err(error) };
-    let (mut newest, mut older): (Value, Value) =
-        (serde_json::from_slice(last)?, serde_json::from_slice(with_record)?);
-    let record = older.pointer_mut("/notes/record").map(Value::take);
-    let Some((place, record)) = newest.pointer_mut("/notes/record").zip(record) else {
-        return Err(error);
-    };
-    *place = record;
-    newest.as_object_mut().map(|it| it.remove("has_same_record"));
-    Ok(newest)
+    newest().map_or((None, Some(Flaw::Damaged)), |newest| (Some(newest), flaw))
 }
 
 #[cfg(test)]
@@ -47,17 +46,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_last_whole_line_counts_with_the_last_record() {
+    fn the_last_sound_line_counts_with_the_last_record() {
         let notes = |record: u8, rest: u8| json!({"notes": {"record": record, "rest": rest}});
-        let of = |record, rest| line(notes(record, rest).to_string().as_bytes(), record == 0);
-        let file = [of(1, 1), of(2, 2), of(0, 3), of(0, 4)].concat();
+        let (first, head) = lines::first(notes(1, 1).to_string().as_bytes());
+        let of = |record, rest| {
+            let object = notes(record, rest).to_string().into_bytes();
+            lines::further(&if record == 0 { with_same_record(&object) } else { object }, head)
+        };
+        let file = [first.clone(), of(2, 2), of(0, 3), of(0, 4)].concat();
         for torn in [&b""[..], &of(5, 5)[..20], b"\0\0\0", b"\0\0}\n"] {
             assert_eq!(newest_notes(&[&file, torn].concat()).unwrap(), notes(2, 4));
         }
         assert_eq!(newest_notes(format!("{:#}", notes(7, 7)).as_bytes()).unwrap(), notes(7, 7));
-        for damaged in
-            [Vec::new(), of(1, 1)[..20].into(), [of(1, 1), b"x\n".into(), of(0, 3)].concat()]
-        {
+        let damaged = [&first[..], b"x\n", &of(0, 3)].concat();
+        assert_eq!(salvage(&damaged), (Some(notes(1, 3)), Some(Flaw::Damaged)));
+        for damaged in [Vec::new(), first[..20].into(), damaged, [&file[..], b"x\n"].concat()] {
             assert!(newest_notes(&damaged).is_err());
         }
     }

@@ -365,6 +365,7 @@ impl Host {
                 Problem::unsent("its disk does not answer, and may have a saved copy")
             })??,
         };
+        let stops = self.kept_stops(guest).await;
         Ok(Traces {
             has_process,
             rescues,
@@ -373,7 +374,8 @@ impl Host {
             claimed: record.claimed(),
             recovered_by: record.recovered_by,
             claimed_by: record.claim.map(|claim| claim.request_id),
-            stops: self.kept_stops(guest).await,
+            are_stops_unread: stops.is_err(),
+            stops: stops.unwrap_or_default(),
         })
     }
 }

@@ -6,6 +6,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::notes::lines::{self, Flaw, Head};
+
 /// The file begins anew once its further lines outweigh the first by this much.
 const SLACK_BYTES: usize = 64 << 10;
 
@@ -14,6 +16,7 @@ const SLACK_BYTES: usize = 64 << 10;
 pub struct Log {
     /// How much more may be appended. None unless the file is known to end in a whole line.
     room: Option<usize>,
+    head: Head,
     last_line_at: Option<Instant>,
 }
 
@@ -39,13 +42,14 @@ impl Log {
 
     /// Unless it [can append](Self::can_append), `content` must be everything.
     pub fn next_line(&mut self, content: &impl Serialize) -> Line {
-        let mut bytes = serde_json::to_vec(content).expect("its keys are strings");
-        bytes.push(b'\n');
+        let object = serde_json::to_vec(content).expect("its keys are strings");
         self.last_line_at = Some(Instant::now());
         let Some(room) = self.room else {
-            self.room = Some(bytes.len() + SLACK_BYTES);
+            let (bytes, head) = lines::first(&object);
+            (self.room, self.head) = (Some(bytes.len() + SLACK_BYTES), head);
             return Line::First(bytes);
         };
+        let bytes = lines::further(&object, self.head);
         self.room = room.checked_sub(bytes.len());
         Line::Further(bytes)
     }
@@ -53,12 +57,10 @@ impl Log {
 
 /// A power cut may have torn the last of the further lines, on which nobody has then counted.
 pub fn parse<T: DeserializeOwned>(file: &[u8]) -> serde_json::Result<Vec<T>> {
-    let lines = file.split_inclusive(|byte| *byte == b'\n');
-    let mut lines = Vec::from_iter(lines.map(serde_json::from_slice));
-    if let [_, .., Err(_)] = lines[..] {
-        lines.pop();
+    match lines::read(file) {
+        (_, Some(Flaw::Damaged)) => Err(serde::de::Error::custom("a line is damaged")),
+        (lines, _) => lines.into_iter().map(serde_json::from_slice).collect(),
     }
-    lines.into_iter().collect()
 }
 
 /// Writes an instant as the time since. The time between the write and the read does not count.
@@ -94,7 +96,7 @@ mod tests {
     fn a_file_that_keeps_changing_stays_small() {
         let (mut log, mut bytes, mut rewrites) = (Log::default(), 0, 0);
         for _ in 0..1000 {
-            match log.next_line(&"x".repeat(997)) {
+            match log.next_line(&serde_json::json!({"x": "x".repeat(966)})) {
                 Line::First(line) => (bytes, rewrites) = (line.len(), rewrites + 1),
                 Line::Further(line) => bytes += line.len(),
             }

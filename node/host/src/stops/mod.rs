@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use stillpoint_api::{Code, Guest, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_protocol::{Peer, PeerClient, Pulse, StopsCopy, reminds_of, spawn};
-use stillpoint_runstate::{Answer, Command, Request, State, is_automatic_id};
+use stillpoint_runstate::{Answer, Command, Epoch, Request, State, is_automatic_id};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -168,14 +168,12 @@ impl Host {
         {
             // Its caller is to have most of its time.
             let deadline = deadline.min(Instant::now() + COPY_WITHIN.min(*ttl / 2));
-            let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-            *durable = (!is_copied && !self.keeps_alone(guest)).then_some(false);
+            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await;
         } else if command.is_drastic()
             || reminds_of(request).is_some()
             || self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one)
         {
-            let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
-            *durable = (!is_copied && !self.keeps_alone(guest)).then_some(false);
+            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await;
             let uncopied = &mut self.stops.state.lock().1.uncopied;
             match is_a_daemons && durable.is_some() {
                 true => uncopied.insert((guest, *delivery)),
@@ -187,6 +185,23 @@ impl Host {
             copy.reading_stops.read_soon(None);
         }
         Ok(answer)
+    }
+
+    /// For a command whose answer, with this stamp, says only if it is not durable.
+    async fn copy_or_deny(
+        &self,
+        guest: GuestId,
+        request: &Request,
+        stamp: Epoch,
+        seen: Option<Seen>,
+        deadline: Instant,
+    ) -> Option<bool> {
+        let copy = self.registry.lock().addressee(guest).cloned();
+        let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
+        // A withdrawal is repeated to learn whether all that the guest has now is copied.
+        let copy = copy.filter(|_| request.command != Command::Withdraw);
+        let vouched = copy.and_then(|it| it.reading_stops.vouch(request, stamp, is_copied));
+        (!vouched.unwrap_or(is_copied) && !self.keeps_alone(guest)).then_some(false)
     }
 
     /// For a refusal that may have ended a hold. It cannot say that it is not durable.
@@ -237,11 +252,13 @@ impl Host {
     /// Whether the guest would come back under its id, and so with its leases, if it died now.
     fn would_come_back(&self, guest: GuestId) -> bool {
         let may_restart = self.may_restart(guest);
+        let generation = self.stops.state.lock().0.copy_of(guest).map(|it| it.generation);
+        let may_have_twin = self.registry.lock().attempts.may_have_left_a_copy(guest, generation);
         let ((shelf, _), name) = (&*self.stops.state.lock(), &self.config.name);
         let Some(item) = shelf.own_item(name, guest) else { return true };
         // Until the source of its last move has heard from here, that may save its own copy.
         let awaits_source = item.former.iter().any(|hosts| !hosts.contains(name));
-        may_restart || awaits_source || item.kept.copy.stops.is_off()
+        may_restart || may_have_twin || awaits_source || item.kept.copy.stops.is_off()
     }
 
     fn keepers_of(&self, guest: GuestId) -> Option<Awaited> {

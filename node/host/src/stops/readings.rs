@@ -1,5 +1,6 @@
 //! Reads each guest's stops from its process, which may be of any release.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -22,6 +23,7 @@ use crate::copy::GuestCopy;
 const LOOK_SOON: Duration = Duration::from_millis(250);
 /// A command may act after the daemon has given up on it.
 const LOOK_EVERY: Duration = Duration::from_secs(5);
+const MAX_VOUCHED: usize = 32;
 
 /// What the daemon knows of one process's stops.
 #[derive(Default)]
@@ -50,6 +52,13 @@ struct Vouched {
     last_renewal: Option<(Epoch, String)>,
     /// The highest stamp among the renewals before that one.
     forgotten_renewal: Option<Epoch>,
+    /// The latest other commands that may have an earlier stamp.
+    others: VecDeque<String>,
+}
+
+fn may_have_an_earlier_stamp(command: &Command) -> bool {
+    use Command::*;
+    matches!(command, Renew { .. } | Reboot | Start { .. } | CancelPause { .. })
 }
 
 impl Readings {
@@ -77,12 +86,12 @@ impl Readings {
         Ok(())
     }
 
-    /// Whether this stop is durable. One that was stays so, although a later copy has not got through.
+    /// Whether this command is durable. One that was stays so, although a later copy has not got through.
     /// None if an answer that this daemon has no record of may have said that it is.
     pub(super) fn vouch(&self, request: &Request, stamp: Epoch, is_copied: bool) -> Option<bool> {
         let vouched = &mut *self.vouched.lock();
         let mut is_unknown = self.came_at.get().is_none_or(|epoch| stamp <= *epoch);
-        let is_durable = if matches!(request.command, Command::Renew { .. }) {
+        let is_durable = if matches!(request.command, Command::Renew { ttl: None, .. }) {
             let this = Some((stamp, request.id.clone()));
             if is_copied && vouched.last_renewal != this {
                 let last = std::mem::replace(&mut vouched.last_renewal, this.clone());
@@ -90,6 +99,12 @@ impl Readings {
             }
             is_unknown |= Some(stamp) <= vouched.forgotten_renewal;
             vouched.last_renewal == this
+        } else if may_have_an_earlier_stamp(&request.command) {
+            if is_copied && !vouched.others.contains(&request.id) {
+                vouched.others.truncate(MAX_VOUCHED - 1);
+                vouched.others.push_front(request.id.clone());
+            }
+            vouched.others.contains(&request.id)
         } else {
             if is_copied {
                 vouched.highest_stop = stamp.max(vouched.highest_stop);
@@ -192,15 +207,17 @@ impl Host {
     fn is_noted(&self, copy: &GuestCopy, state: &State, noted: Epoch) -> Option<bool> {
         let guest = copy.machine.shape().id;
         let may_lack_leases = !self.may_restart(guest);
-        self.keeps_history_of(state).then(|| {
+        self.keeps_history_of(copy, state).then(|| {
             state.epoch < noted
                 || self.stops.state.lock().0.is_current(guest, state, may_lack_leases)
         })
     }
 
     /// What a retired machine does to its guests is no part of their history.
-    fn keeps_history_of(&self, state: &State) -> bool {
-        (state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)))
+    fn keeps_history_of(&self, copy: &GuestCopy, state: &State) -> bool {
+        // One that was deleted has answered for the last time.
+        let was_deleted = state.tenure == Tenure::Ended && copy.is_doomed() && copy.has_right();
+        (state.tenure.has_right() || matches!(state.tenure, Tenure::Sealed(_)) || was_deleted)
             && !self.registry.lock().notes.record.is_retired(&self.config.name)
     }
 
@@ -209,7 +226,7 @@ impl Host {
         copy.reading_stops.note_if_first(state);
         copy.reading_stops.was_free.store(state.holds.is_empty(), Relaxed);
         *copy.reading_stops.strays_hold.lock() = Stray::hold_in(state);
-        self.keeps_history_of(state).then_some(())?;
+        self.keeps_history_of(copy, state).then_some(())?;
         let may_lack_leases = !self.may_restart(guest);
         if !self.stops.state.lock().0.is_current(guest, state, may_lack_leases) {
             let source = self.source_of(state);

@@ -21,10 +21,10 @@ use super::bases::Bases;
 use super::log::{self, Line, Log};
 use super::outbox::{Awaited, Outbox};
 use crate::Host;
+use crate::health::Ailment;
 use crate::runtime_files::RuntimeFiles;
 
 const FILE: &str = "stops.json";
-const MAX_BYTES: usize = 64 << 20;
 const REST_AFTER_FAILURE: Duration = Duration::from_secs(1);
 /// Every recovery asks every host, so a sick disk must cost it little.
 const READ_PATIENCE: Duration = Duration::from_millis(250);
@@ -245,9 +245,18 @@ impl Shelf {
         Peer { identity: Identity::Host(host.into()), address }
     }
 
+    /// Nothing says how much of it the last daemon has written, so the disk counts as having none.
     fn inherit(mut self) -> Self {
-        self.items.values_mut().for_each(|item| item.kept.is_fresh &= !item.is_busy);
+        for item in self.items.values_mut() {
+            item.kept.is_fresh &= !item.is_busy;
+            (item.covered_by, item.edited_in) = (1, 1);
+        }
         Self { edition: 1, ..self }
+    }
+
+    /// Whether this daemon has flushed that edition. No copy is confirmed on any other ground.
+    fn is_on_disk(&self, edition: u64) -> bool {
+        self.on_disk >= edition
     }
 
     fn for_recovery(&self, guest: GuestId) -> Option<KeptStops> {
@@ -534,17 +543,18 @@ impl Host {
                 }
             }
             let edition = urgent.into_iter().map(|copy| shelf.take(name, copy)).max().unwrap_or(0);
-            if others.into_iter().map(|copy| shelf.take(name, copy)).max() > Some(shelf.on_disk) {
+            let later = others.into_iter().map(|copy| shelf.take(name, copy)).max();
+            if later.is_some_and(|it| !shelf.is_on_disk(it)) {
                 self.stops.is_behind.notify_one();
             }
-            if shelf.on_disk >= edition {
+            if shelf.is_on_disk(edition) {
                 return Ok(self.boot);
             }
             edition
         };
         self.stops.is_unwritten.notify_one();
         let written =
-            self.stops.until(|(it, _)| (it.tried >= edition).then_some(it.on_disk >= edition));
+            self.stops.until(|(it, _)| (it.tried >= edition).then_some(it.is_on_disk(edition)));
         match timeout(budget, written).await {
             Ok(true) => Ok(self.boot),
             _ => Err(Problem::unreachable(format!("{name} cannot write {FILE}"))),
@@ -557,11 +567,19 @@ impl Host {
         shelf.is_whole.then(|| shelf.items.keys().copied().collect()).ok_or_else(unread)
     }
 
-    pub(crate) async fn kept_stops(&self, guest: GuestId) -> Option<KeptStops> {
+    /// Fails if it has no copy in memory, and has yet to read its disk.
+    pub(crate) async fn kept_stops(&self, guest: GuestId) -> Result<Option<KeptStops>> {
         let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
-        let mut kept = self.stops.state.lock().0.for_recovery(guest)?;
+        let mut kept = {
+            let (shelf, _) = &*self.stops.state.lock();
+            match shelf.for_recovery(guest) {
+                Some(kept) => kept,
+                None if shelf.is_whole => return Ok(None),
+                None => return Err(Problem::unsent("it has not read its copies of stops")),
+            }
+        };
         self.add_unseen_halt(&mut kept.copy).await;
-        Some(kept)
+        Ok(Some(kept))
     }
 
     pub(super) async fn store_stops_at_rest(&self) {
@@ -593,7 +611,7 @@ impl Host {
         loop {
             self.stops.is_unwritten.notified().await;
             let (edition, line) = match &mut self.stops.state.lock().0 {
-                shelf if shelf.on_disk == shelf.edition => continue,
+                shelf if shelf.is_on_disk(shelf.edition) => continue,
                 shelf => {
                     shelf.keep_in_memory(&self.runtime_files);
                     (shelf.edition, shelf.next_line(|it| &mut it.disk_log, shelf.on_disk))
@@ -626,17 +644,36 @@ impl Host {
         }
     }
 
-    /// None if it may be read later. A host that lacks a copy vouches for none, so damage is safe.
+    /// None if it may be read later. A damaged file may lack any guest's newest copy, so it counts as
+    /// a lost disk: the host vouches for no guest until it is sent a copy again.
     async fn read_shelf(&self) -> Option<Shelf> {
-        match self.disk.read(FILE, 0, MAX_BYTES).await {
-            // Its newest lines are missing, so the others must not vouch.
-            Ok(bytes) if bytes.len() >= MAX_BYTES => Some(Shelf::default()),
-            Ok(bytes) => Some(Shelf::parse(&bytes).unwrap_or_else(|error| {
-                warn!(%error, "the disk's copies of guests' stops are damaged");
-                Shelf::default()
-            })),
-            Err(error) => matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-                .then(Shelf::default),
-        }
+        let file = match self.disk.read(FILE, 0, usize::MAX).await {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Ok(None)
+            }
+            file => file.map(Some),
+        };
+        let explain = |cause| format!("it cannot read {}: {cause}", self.disk.path(FILE));
+        self.diagnose(Ailment::Records(FILE), file.as_ref().map(drop).map_err(explain));
+        let Some(file) = file.ok()? else { return Some(Shelf::default()) };
+        Some(Shelf::parse(&file).unwrap_or_else(|error| {
+            warn!(%error, "the disk's copies of guests' stops are damaged");
+            self.report_damage(FILE);
+            Shelf::default()
+        }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_stops_of_0_6_0_open_whole() {
+        let shelf = Shelf::parse(include_bytes!("../../testdata/0.6.0/stops.json")).unwrap();
+        let stops = |id: &str| &shelf.copy_of(id.parse().unwrap()).unwrap().stops;
+        assert_eq!(stops("3f6c9b48df21bf1f416b4740618bd095").stamps(), [4, 1, 2, 3]);
+        assert_eq!(stops("e9b542abb83d7bc862878e5be0f706ae").suspended_at, Some(1));
+        assert_eq!(Vec::from_iter(&shelf.neighbours), ["host-1"]);
     }
 }

@@ -10,10 +10,10 @@ use parking_lot::Mutex;
 use stillpoint_api::Code;
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Command, DeliveryId, Epoch, MAX_HOLDS, Request};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{COMMAND_BUDGET, Deliver, Shelf};
+use super::{COMMAND_BUDGET, Deliver, Reminder, Shelf, reminds_of};
 use crate::spawn;
 
 /// The most that may wait for one guest. Further pauses are refused unsent.
@@ -40,6 +40,10 @@ struct Owed {
     request: Request,
     /// It has acted, and waits only for other hosts.
     is_uncopied: bool,
+    /// It has been asked for again since its last sending began, whose answer may so be out of date.
+    is_renewed: bool,
+    /// Closes when it is stored or confirmed. None until this daemon tries to store it.
+    safe: Option<watch::Receiver<()>>,
     /// Dropped when the guest has confirmed it.
     unconfirmed: watch::Sender<()>,
 }
@@ -84,20 +88,43 @@ impl Withdrawals {
         // The first is being sent. The other uncopied ones can wait, since they hold up no guest.
         let place =
             owed.iter().skip(1).position(|it| it.is_uncopied).map_or(owed.len(), |at| at + 1);
-        owed.insert(place, Owed { request, is_uncopied: false, unconfirmed });
+        owed.insert(
+            place,
+            Owed { request, is_uncopied: false, is_renewed: false, safe: None, unconfirmed },
+        );
         Ok(confirmed)
     }
 
-    /// Also stores it. The channel closes once it is stored or confirmed.
+    /// Also stores it. The future ends once it is stored or confirmed.
     pub fn send_and_store<D: Deliver>(
         &self,
         route: &Arc<D>,
         guest: GuestId,
         request: Request,
-    ) -> oneshot::Receiver<()> {
-        let (unstored, safe) = oneshot::channel();
-        let (route, confirmed) = (route.clone(), self.send(route, guest, request.clone()));
-        let Ok(mut confirmed) = confirmed else { return safe };
+    ) -> impl Future<Output = ()> + use<D> {
+        let (Ok(confirmed) | Err(confirmed)) = self.send(route, guest, request.clone());
+        let (unstored, mut safe) = watch::channel(());
+        let mut all = self.owed.lock();
+        let mut owed = all.get_mut(&guest).into_iter().flatten();
+        match owed.find(|it| it.request.delivery == request.delivery).map(|it| &mut it.safe) {
+            Some(Some(earlier)) => safe = earlier.clone(),
+            Some(none) => {
+                *none = Some(safe.clone());
+                self.store(route.clone(), guest, request, confirmed, unstored);
+            }
+            None => {}
+        }
+        async move { _ = safe.changed().await }
+    }
+
+    fn store<D: Deliver>(
+        &self,
+        route: Arc<D>,
+        guest: GuestId,
+        request: Request,
+        mut confirmed: Confirmed,
+        unstored: watch::Sender<()>,
+    ) {
         let shelf = self.shelf.get().cloned();
         spawn(async move {
             if timeout(HEAD_START, confirmed.changed()).await.is_ok() {
@@ -115,7 +142,6 @@ impl Withdrawals {
             drop(unstored);
             erase_when(confirmed, route, guest, request).await;
         });
-        safe
     }
 
     fn count(&self, guest: GuestId) -> usize {
@@ -135,7 +161,7 @@ impl Withdrawals {
         pauses.push_front((stamp, id));
     }
 
-    /// For an end or a reminder that was not copied. Returns once it is stored, or false if it has no room.
+    /// For an end that was not copied. Returns once it is stored, or false if it has no room.
     pub async fn see_through<D: Deliver>(
         &self,
         route: &Arc<D>,
@@ -152,13 +178,35 @@ impl Withdrawals {
         }
         let has_room = self.count(guest) < MAX_UNCOPIED;
         if has_room {
-            let stored = self.send_and_store(route, guest, end.clone());
-            for owed in self.owed.lock().get_mut(&guest).into_iter().flatten() {
-                owed.is_uncopied |= owed.request.delivery == end.delivery;
-            }
-            let _closed = stored.await;
+            self.keep_until_copied(route, guest, end).await;
         }
         has_room
+    }
+
+    /// Returns once it is stored. One that stands for [more](Reminder::More) serves for all such.
+    pub async fn remind<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, mut reminder: Request) {
+        let is_more = |it: &Request| reminds_of(it).is_some_and(|(kind, _)| kind == Reminder::More);
+        for owed in self.owed.lock().get_mut(&guest).into_iter().flatten() {
+            if owed.request.delivery == reminder.delivery
+                || is_more(&owed.request) && is_more(&reminder)
+            {
+                (owed.is_renewed, reminder) = (true, owed.request.clone());
+            }
+        }
+        self.keep_until_copied(route, guest, reminder).await;
+    }
+
+    async fn keep_until_copied<D: Deliver>(
+        &self,
+        route: &Arc<D>,
+        guest: GuestId,
+        request: Request,
+    ) {
+        let stored = self.send_and_store(route, guest, request.clone());
+        for owed in self.owed.lock().get_mut(&guest).into_iter().flatten() {
+            owed.is_uncopied |= owed.request.delivery == request.delivery;
+        }
+        stored.await;
     }
 
     pub fn take_up<D: Deliver>(&self, route: &Arc<D>, guest: GuestId, stored: Request) {
@@ -196,7 +244,12 @@ impl Withdrawals {
                 Err(problem) if !is_gone && !has_no_such_stop(problem.code) => {
                     sleep(SEARCH_AGAIN_AFTER).await
                 }
-                _ => drop(self.owed.lock().get_mut(&guest).and_then(VecDeque::pop_front)),
+                _ => drop(
+                    self.owed
+                        .lock()
+                        .get_mut(&guest)
+                        .and_then(|all| all.pop_front_if(|it| !it.is_renewed)),
+                ),
             }
         }
     }
@@ -212,7 +265,10 @@ impl Withdrawals {
 
     fn oldest(&self, guest: GuestId) -> Option<Request> {
         let mut all = self.owed.lock();
-        let oldest = all.get(&guest).and_then(VecDeque::front).map(|owed| owed.request.clone());
+        let oldest = all.get_mut(&guest).and_then(VecDeque::front_mut).map(|owed| {
+            owed.is_renewed = false;
+            owed.request.clone()
+        });
         if oldest.is_none() {
             all.remove(&guest);
             self.uncopied_pauses.lock().remove(&guest);

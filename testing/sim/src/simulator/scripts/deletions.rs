@@ -244,7 +244,7 @@ fn a_host_says_of_which_recovery_its_deleted_copy_was_and_forgets_one_that_is_su
         scene.assert_stays_deleted().await;
 
         let graves = scene.as_controller(A, async |host| {
-            host.forget_deleted(Vec::new(), Some(vec![id])).await?;
+            host.forget_deleted(Vec::new(), Some(vec![id]), None, None).await?;
             host.inventory(true, Vec::new(), None).await.map(|it| it.graves)
         });
         assert_eq!(graves.await.unwrap(), []);

@@ -1,5 +1,8 @@
 //! No recovery undoes a stop, and none holds a guest without cause.
 
+mod damage;
+mod deletes;
+mod inheritance;
 mod limits;
 mod patches;
 mod repeats;

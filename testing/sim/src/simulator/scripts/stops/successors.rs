@@ -805,7 +805,7 @@ fn a_late_repeat_of_such_a_pause_acts_on_a_guest_that_is_booted_afresh_after_a_p
 
 impl Scene {
     /// For so long B reaches the controller, but no other host.
-    async fn cut_b_from_its_neighbours(&self, time: Duration) {
+    pub(super) async fn cut_b_from_its_neighbours(&self, time: Duration) {
         sleep(ms(2000)).await;
         // A cut alone may deliver a copy late.
         self.fleet.wires.lose_all(r#"{"keep_stops""#, time);
