@@ -39,11 +39,14 @@ The header keeps its option, and an image that a crash left unclean is repaired 
 A QEMU of 0.5.1 uses the option, so ours must never take an image beside one. Such a VM is not sent to 0.5.1. A destination that gets one from there
 gives no pledge, since QEMU takes its images after a save too. Clearing the option in the header would have spared both rules, but it changes an operator's image for good.
 
-**Left.** QEMU also writes stored bitmaps when it takes an image, and has no option against that. A create, or a change that adds such an image, is refused. A VM that
-has one already, or gets one while it is stopped, keeps the gap: refusing its start would keep it down after a reboot, and refusing its moves would block drains.
+**Stored bitmaps.** QEMU also writes those when it takes an image, and has no option against that. So 0.6.0 left such an image to QEMU's own lock, and kept the gap.
+But a move no longer uses QEMU's stream, and only the save of a last copy does. A VM with bitmaps now never gets that stream, also if it gained them while it was stopped, which 0.6.0 missed.
+Its QEMU then takes an image only when told to, and the image is locked like the others. The cost is that its host gives no pledge, so a create with such an image is still refused.
+`an_image_with_stored_bitmaps_is_locked_like_any_other` was marked as failing, and `no_tool_writes_an_image_with_stored_bitmaps_in_a_switch_over` replaces a test in which the tool's write succeeded.
+The gap stays in a move from or to a host of 0.6.0.
 
 **Detection.** Where the gap stays, the source notes each image's size and time once its QEMU has let go of them, and sends them along. For a source of an earlier release, the destination looks for itself on arrival.
-Whichever copy is to have the guest compares them before each try to take the images, and takes a `disk_error` hold if they differ. `a_vm_with_stored_bitmaps_is_held_only_if_another_program_has_written_its_image` shows it. The look for an old source has no test of its own.
+Whichever copy is to have the guest compares them before each try to take the images, and takes a `disk_error` hold if they differ. It has no test, since it now takes a host of 0.6.0.
 
 | Not noticed | Why |
 | --- | --- |

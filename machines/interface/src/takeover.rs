@@ -30,6 +30,9 @@ pub struct TheirQemu {
     pub pid: u32,
     /// Its monitor's answer to `info ramblock`.
     pub blocks: String,
+    /// The paths of the writable images whose write cache is off. None if it was not asked.
+    #[serde(default)]
+    pub uncached: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

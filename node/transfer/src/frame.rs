@@ -41,8 +41,9 @@ const MAGIC: [u8; 4] = *b"SPPG";
 const VERSION: u16 = 3;
 const LONGEST_FRAME: usize = 8192;
 const LONGEST_REASON: usize = 1024;
-/// The most opaque state in one cargo.
-pub(crate) const LARGEST_STATE: usize = 64 << 20;
+/// The most opaque state in one cargo. A display's state can have three pictures of 4K, and a frame
+/// of a guest's process takes a little more than this.
+pub(crate) const LARGEST_STATE: usize = 120 << 20;
 
 /// The most pages in one [`Reply::Lost`].
 pub(crate) const LOST_AT_ONCE: usize = 1024;

@@ -10,6 +10,7 @@ mod clock;
 mod console;
 mod devices;
 mod disk_faults;
+mod failed_requests;
 mod faults;
 mod hardware;
 mod hook;
@@ -34,6 +35,7 @@ mod starts;
 mod stays;
 mod uefi;
 mod used_ids;
+mod write_caches;
 
 use std::path::Path;
 use std::time::Duration;

@@ -30,6 +30,7 @@ use stillpoint_supervisor::server::{self, Doorbell, Job, Launch, cannot, out_of_
 
 use crate::backup::Backups;
 use crate::board::{Board, Deed, Shared, Unguarded};
+use crate::definition::uncached::Uncached;
 use crate::files::editions::Edition;
 use crate::migration::incoming::{self, Fed, LOADS_WITHIN};
 use crate::migration::unguarded;
@@ -95,7 +96,8 @@ impl server::Backend for Backend {
 
     /// QEMU takes its images after a save, and would repair one that looks unclean.
     fn saves_latest(&self) -> bool {
-        self.saves_latest && !self.shared.locks().may_have_lazy_writer()
+        let is_dated = !self.shared.files.lock().writable.is_undated;
+        self.saves_latest && is_dated && !self.shared.locks().may_have_lazy_writer()
     }
 
     fn is_hashing(&self) -> bool {
@@ -234,6 +236,7 @@ impl server::Backend for Backend {
             mends_flash: true,
             shares_locks: !self.shared.locks().leaves_some_to_qemu,
             unguarded: self.shared.board.lock().unguarded.as_ref().map(Unguarded::editions),
+            uncached: self.shared.files.lock().uncached.lock().told(),
             addendum: None,
         });
         Ok(Saved { bytes, checksum: proof.checksum() })
@@ -250,6 +253,7 @@ impl server::Backend for Backend {
             mends_flash,
             shares_locks,
             unguarded,
+            uncached,
             addendum,
         } = decode(&saved.bytes)?;
         let is_repeat = match self.tenure() {
@@ -259,7 +263,9 @@ impl server::Backend for Backend {
         };
         if let Some(devices) = devices {
             let damaged = || MachineError::Invalid("a VM's saved devices are damaged".into());
-            self.load_devices(&device_state::unpack(&devices).ok_or_else(damaged)?);
+            let files = self.shared.files.lock().clone();
+            files.take_uncached(Uncached::from_told(uncached, &files.drives));
+            self.load_devices(device_state::unpack(&devices).ok_or_else(damaged)?);
         }
         let found = self.await_proof()?;
         if found != sent {
@@ -324,7 +330,7 @@ impl server::Backend for Backend {
             Call::Terms => {
                 let shares_locks = !self.shared.locks().leaves_some_to_qemu;
                 let boot = self.shared.files.lock().boot_digest;
-                let terms = Terms { takes_devices: true, boot, shares_locks };
+                let terms = Terms { takes_devices: true, boot, shares_locks, keeps_caches: true };
                 return Ok(Reply::Terms(encode(&terms).into()));
             }
             Call::OpenLane => return lanes.open(self.shared.clone(), inbox).map(|()| Reply::Done),
@@ -443,6 +449,10 @@ impl Backend {
         let state = self.shared.control.with(|authority| authority.state().clone());
         let snapshots = state.hold_of(HoldKind::Snapshot).map(|hold| hold.epoch);
         let live = self.live_save();
+        // After a stream QEMU takes its images back unasked, and writes any bitmaps past our locks.
+        let is_undated = self.shared.files.lock().writable.is_undated;
+        let purpose =
+            if purpose == Purpose::SaveLatest && is_undated { Purpose::Save } else { purpose };
         self.shared.files.lock().names_writable = purpose == Purpose::SaveLatest;
         let hold = match (purpose, &state.tenure) {
             (Purpose::Move { .. }, _) => return Err(out_of_place()),
@@ -486,7 +496,7 @@ impl Backend {
     }
 
     /// A repeat does nothing, and any failure shows in the proof.
-    fn load_devices(&self, devices: &[u8]) {
+    fn load_devices(&self, devices: Vec<u8>) {
         let mut board = self.shared.board.lock();
         let is_early = |board: &mut Board| {
             board.inlets.is_none() && board.loaded.is_none() && board.check_inlet().is_ok()
@@ -496,7 +506,9 @@ impl Backend {
         }
         let inlets = board.inlets.take();
         drop(board);
-        inlets.into_iter().for_each(|it| incoming::load_devices(&self.shared, it, devices));
+        if let Some(inlets) = inlets {
+            incoming::load_devices(&self.shared, inlets, devices);
+        }
     }
 
     /// What QEMU has loaded, once it has.

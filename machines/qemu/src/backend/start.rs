@@ -19,6 +19,7 @@ use crate::backup::Backups;
 use crate::board::{Restart, Shared};
 use crate::definition::Arrival;
 use crate::definition::own_files::BootFiles;
+use crate::definition::uncached::Uncached;
 use crate::files::editions::Edition;
 use crate::files::image::blames_content;
 use crate::migration::incoming::Snapshot;
@@ -45,6 +46,7 @@ struct Plan {
     editions: Vec<Edition>,
     writable: Vec<Edition>,
     vendor: Option<String>,
+    uncached: Option<Vec<String>>,
     writes_disks: bool,
 }
 
@@ -169,6 +171,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
     }
     let (badge, witness_dir) = (badge.clone(), witness_dir.map(Path::to_owned));
     let vendor = preface.as_ref().and_then(|it| it.vendor.clone());
+    let uncached = preface.as_ref().and_then(|it| it.uncached.clone());
     let (boot, editions) = preface.map(|it| (it.boot, (it.editions, it.writable))).unzip();
     let boot = boot.flatten();
     let (mut editions, writable) = editions.unwrap_or_default();
@@ -184,6 +187,7 @@ fn plan(badge: &Badge, origin: Origin, witness_dir: Option<&Path>) -> Result<Pla
         editions,
         writable,
         vendor,
+        uncached,
         writes_disks,
     })
 }
@@ -260,6 +264,7 @@ fn supervise(
         editions,
         writable,
         vendor,
+        uncached,
         writes_disks,
         ..
     } = plan;
@@ -268,6 +273,10 @@ fn supervise(
         let own = qemu.opened.own.editions_with_bases().map_err(failed)?;
         own.require(&editions).map_err(MachineError::Invalid)?;
         qemu.opened.own.require_vendor(vendor.as_deref()).map_err(MachineError::NoRoom)?;
+        let own = &qemu.opened.own;
+        if own.take_uncached(Uncached::from_told(uncached, &own.drives)) {
+            qemu.restart(&badge.shape, own.boot.clone()).map_err(failed)?;
+        }
     }
     let mut met = meet(qemu, &badge.shape);
     if met.is_err() && matches!(memory, Memory::Incoming) && qemu.vm.kernel.is_some() {
@@ -298,8 +307,9 @@ fn supervise(
         Memory::Incoming => Some(runner.listen().map_err(failed)?),
         Memory::File(snapshot) => {
             let expected = snapshot.header().saved.checksum;
-            snapshot.replay(Some((&runner.listen().map_err(failed)?, &shared)))?;
-            runner.finish_loading().map_err(failed)?;
+            let inlet = runner.listen().map_err(failed)?;
+            let devices = snapshot.replay(Some((&inlet, &shared)))?;
+            runner.load_devices(inlet, devices).map_err(failed)?.map_err(MachineError::Invalid)?;
             shared.board.lock().loaded.take().transpose().map_err(MachineError::Invalid)?;
             let found = shared.sum_as_loaded().map_err(failed)?;
             if found != expected {

@@ -22,6 +22,8 @@ const SECURE_BUILDS: [(&str, &str); 2] = [
 
 /// QEMU's name for what backs the flash of variables.
 const STORE: &str = "variables";
+/// Its name for the node between that and an `nvram`, which ends with the first backup.
+pub const COVER_NODE: &str = "cover-of-nvram";
 
 pub const UNKNOWN_STORE: &str = "no firmware of this host's has a store of variables of that size";
 
@@ -65,6 +67,7 @@ pub fn arguments(code: &File, variables: Option<&File>) -> Vec<String> {
 
 /// The flash never flushes, so each of its writes must. Only a `-drive` can be told that.
 fn write_through() -> [String; 2] {
-    let cover = json!({"driver": "raw", "file": NVRAM_NODE}).to_string().replace(',', ",,");
+    let cover = json!({"driver": "raw", "node-name": COVER_NODE, "file": NVRAM_NODE});
+    let cover = cover.to_string().replace(',', ",,");
     ["-drive".into(), format!("if=none,id={STORE},cache=directsync,file=json:{cover}")]
 }

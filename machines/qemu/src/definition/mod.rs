@@ -12,6 +12,7 @@ pub mod hook;
 pub(crate) mod models;
 pub(crate) mod own_files;
 pub(crate) mod port;
+pub(crate) mod uncached;
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -20,7 +21,7 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::process::Command;
 use std::sync::Arc;
 
-use stillpoint_api::{Accelerator, Firmware, Size, Vm, VmDisk};
+use stillpoint_api::{Accelerator, Device, Firmware, Size, Vm, VmDisk};
 
 use self::cards::Tap;
 use self::channel::Channel;
@@ -212,6 +213,12 @@ impl Opened {
             own: OwnFiles {
                 machine_type,
                 vendor: vendor_under(accelerator),
+                picture_bytes: vm
+                    .hardware
+                    .iter()
+                    .flat_map(|it| &it.devices)
+                    .map(Device::picture_bytes)
+                    .sum(),
                 ..OwnFiles::default()
             },
         })
@@ -260,7 +267,8 @@ impl Opened {
         }
         command.args(self.devices.arguments());
         for (index, drive) in drives.iter().enumerate() {
-            let seen_as = self.devices.disk(index);
+            let cache = self.own.uncached.lock().must_start_so(drive).then_some(",write-cache=off");
+            let seen_as = self.devices.disk(index).map(|it| it + cache.unwrap_or_default());
             command.args(drives::arguments(drive, seen_as, self.own.locks.file_of(drive))?);
         }
         if let Some(code) = uefi.first().filter(|_| self.has_flash()) {

@@ -5,10 +5,15 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
+use super::uncached::Uncached;
 use crate::files::drive::Luggage;
 use crate::files::editions::{Editions, Writable};
 
 const MOST_DIGESTED_BYTES: u64 = 256 << 20;
+/// Without a display's pictures.
+const LONGEST_STATE: u64 = 32 << 20;
 const PIECE_BYTES: usize = 256 << 10;
 
 /// Sealed copies of the kernel, the initrd and UEFI's code, in that order, as far as the VM has them.
@@ -32,6 +37,10 @@ pub struct OwnFiles {
     pub agent: Option<std::sync::Arc<crate::definition::channel::Channel>>,
     /// The stream is for a file with memory, which goes only with the writable disks as they are.
     pub names_writable: bool,
+    /// Of a display whose pictures are part of its device's state.
+    pub picture_bytes: u64,
+    /// As the guest last had them here, or has brought them along. A QEMU that starts follows it.
+    pub uncached: Arc<Mutex<Uncached>>,
 }
 
 impl OwnFiles {
@@ -42,6 +51,18 @@ impl OwnFiles {
             && self.luggage.is_empty()
             && !self.names_writable
             && self.vendor.is_none()
+    }
+
+    /// Of all its devices.
+    pub fn longest_state(&self) -> u64 {
+        LONGEST_STATE + self.picture_bytes
+    }
+
+    /// Takes what a stream has `told`. Returns whether that needs a QEMU which has yet to start.
+    pub fn take_uncached(&self, told: Uncached) -> bool {
+        let needs_start = self.drives.iter().any(|drive| told.must_start_so(drive));
+        *self.uncached.lock() = told;
+        needs_start
     }
 
     pub fn nvram(&self) -> Option<&crate::files::drive::Drive> {

@@ -19,7 +19,7 @@ const HAS_BACKING: &str = "it names a backing file; give that in the disk's `bac
 const HAS_NO_BACKING: &str = "it is no clone, and a base would change what it holds";
 const HAS_DATA_FILE: &str = "it names an external data file; flatten it with `qemu-img convert`";
 const HAS_SNAPSHOTS: &str = "it has internal snapshots, which a move would lose";
-const HAS_BITMAPS: &str = "it stores dirty bitmaps, with which no lock can guard it in a move; \
+const HAS_BITMAPS: &str = "it stores dirty bitmaps, with which a fault in a move could cost its memory; \
     `qemu-img info` lists them, and `qemu-img bitmap --remove` removes one";
 const TOO_LARGE: &str = "a local disk has 512 bytes to 64TiB";
 pub const BELOW_BASE: &str = "so the clone would lack its base's end; give it at least that size";

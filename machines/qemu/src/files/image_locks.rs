@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::drive::Drive;
-use super::image::{Features, features_of};
+use super::image::features_of;
 use super::locks::{byte_of_owner, is_locked, set_byte};
 use super::name_of;
 
@@ -55,11 +55,6 @@ impl ImageLocks {
     pub fn of(guest: u128, drives: &[Drive]) -> Self {
         let mut locks = Self { owners_byte: byte_of_owner(guest), ..Self::default() };
         let features = |drive: &Drive| features_of(&drive.file, drive.disk.format).ok();
-        let mut written = drives.iter().filter(|it| !it.disk.is_local() && !it.disk.read_only);
-        let has_bitmaps = written.any(|drive| features(drive).is_none_or(|it| it.has_bitmaps));
-        // QEMU takes its images back unasked when a stream fails, and then writes any bitmaps. Only
-        // its own lock can stop that. Such a VM cannot tell whether its other copy is of 0.5.1.
-        let can_lock = |it: &Features| !(it.has_bitmaps || has_bitmaps && it.has_lazy_refcounts);
         for drive in drives {
             let bases = drive.bases.iter().filter(|base| !base.named.is_local());
             let bases = bases.filter_map(|base| base.file.get()?.try_clone().ok());
@@ -68,7 +63,7 @@ impl ImageLocks {
                 continue;
             } else if drive.disk.read_only {
                 locks.read.push(drive.file.clone());
-            } else if let Some(features) = features(drive).filter(can_lock)
+            } else if let Some(features) = features(drive)
                 && let Some(file) = open_for_qemu(drive)
             {
                 if features.has_lazy_refcounts {
@@ -294,7 +289,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "it is unlocked in a switch-over")]
     fn an_image_with_stored_bitmaps_is_locked_like_any_other() {
         let image = tempfile::tempfile().unwrap();
         image.write_all_at(b"QFI\xfb\0\0\0\x03", 0).unwrap();
@@ -333,7 +327,6 @@ mod tests {
         source.take().unwrap();
         assert!(!source.may_have_lazy_writer() && !copy(1).may_have_lazy_writer());
         let beside_bitmaps = copy(2);
-        assert!(beside_bitmaps.written.is_empty() && beside_bitmaps.leaves_some_to_qemu);
-        beside_bitmaps.check_can_leave_to_qemu().unwrap();
+        assert!(beside_bitmaps.written.len() == 2 && !beside_bitmaps.leaves_some_to_qemu);
     }
 }

@@ -18,11 +18,13 @@ use twox_hash::XxHash3_64;
 
 use super::disks::receiver::Receiver;
 use crate::board::{Inlets, Landing, Restart, Shared};
+use crate::definition::own_files::BootFiles;
+use crate::definition::uncached::Uncached;
 use crate::process::blocks::{self, AllMemory, Block};
-use crate::stream::device_state;
 use crate::stream::feeder::Feeder;
 use crate::stream::outgoing::{DEEP_BYTES, RELAY_BYTES};
 use crate::stream::preface::{self, Preface};
+use crate::stream::{device_state, loading};
 
 /// An incoming copy serves no commands meanwhile.
 pub const LOADS_WITHIN: Duration = Duration::from_secs(60);
@@ -105,16 +107,38 @@ fn take_disks(mut receiver: Receiver, pipe: &UnixStream) -> io::Result<()> {
 }
 
 /// Ends the side stream, all of which has come by the seal, and has QEMU load the `devices`.
-pub fn load_devices(shared: &Shared, Inlets { mut qemu, side_stream }: Inlets, devices: &[u8]) {
+pub fn load_devices(
+    shared: &Shared,
+    Inlets { mut qemu, side_stream }: Inlets,
+    mut devices: Vec<u8>,
+) {
     shared.intake.shut();
     let _ = side_stream.map(|it| it.shutdown(Shutdown::Read));
+    if let Err(cause) = prepare_for(shared, &mut devices) {
+        return refuse(shared, &cause);
+    }
     // Emulated devices write nothing as they load, and need not wait for the sum.
     if shared.compares_memory && !shared.ram.read().is_emulated {
         shared.sum_early();
     }
     // If QEMU takes no more, it says why by itself.
-    let _ = qemu.set_write_timeout(Some(LOADS_WITHIN)).and_then(|()| qemu.write_all(devices));
+    let _ = qemu.set_write_timeout(Some(LOADS_WITHIN)).and_then(|()| qemu.write_all(&devices));
     let _ = qemu.shutdown(Shutdown::Write);
+}
+
+/// For another thread than the runner's, before QEMU gets the `devices`.
+pub fn prepare_for(shared: &Shared, devices: &mut [u8]) -> io::Result<()> {
+    let Some(errand) = loading::prepare(devices).map_err(io::Error::other)? else { return Ok(()) };
+    let done = shared.errands.post(errand).recv_timeout(LOADS_WITHIN);
+    done.map_err(|_| io::Error::other("QEMU does not answer"))
+}
+
+/// Replaces a QEMU that has loaded nothing, or is of no use. Returns the next one's inlet.
+pub fn restart(shared: &Shared, boot: BootFiles) -> io::Result<UnixStream> {
+    let (inlet, restarted) = mpsc::channel();
+    shared.board.lock().restart = Some(Restart { boot, inlet });
+    shared.signals.runner_bell.ring();
+    restarted.recv().map_err(io::Error::other)
 }
 
 /// Returns the source's blocks of memory.
@@ -125,18 +149,17 @@ fn take_up_files(
 ) -> io::Result<Vec<Block>> {
     let ours = shared.files.lock().clone();
     let (preface, _) = preface::read(daemon, &ours.machine_type)?;
-    let Some(Preface { editions, boot, vendor, blocks: Some(blocks), .. }) = preface else {
+    let Some(Preface { editions, boot, vendor, blocks: Some(blocks), uncached, .. }) = preface
+    else {
         return Err(io::Error::other("the stream does not name the VM's blocks of memory"));
     };
     ours.editions.require(&editions).map_err(io::Error::other)?;
     ours.require_vendor(vendor.as_deref()).map_err(io::Error::other)?;
     shared.board.lock().knows_editions = true;
     let boot = boot.unwrap_or_else(|| ours.boot.clone());
-    if !ours.luggage.is_empty() || !ours.boots_alike(&boot)? {
-        let (inlet, restarted) = mpsc::channel();
-        shared.board.lock().restart = Some(Restart { boot, inlet });
-        shared.signals.runner_bell.ring();
-        *qemu = restarted.recv().map_err(io::Error::other)?;
+    let has_uncached = ours.take_uncached(Uncached::from_told(uncached, &ours.drives));
+    if has_uncached || !ours.luggage.is_empty() || !ours.boots_alike(&boot)? {
+        *qemu = restart(shared, boot)?;
     }
     Ok(blocks)
 }
@@ -179,17 +202,17 @@ impl Snapshot {
         Ok(preface)
     }
 
-    /// Reads the file to its end, which verifies it. If QEMU takes no more, it says why by itself.
-    pub fn replay(mut self, qemu: Option<(&UnixStream, &Shared)>) -> Result<()> {
-        let feeder = qemu.map(|(qemu, shared)| Feeder::new(qemu, Some(|| shared.sum_early())));
+    /// Reads the file to its end, which verifies it. Returns the devices, which QEMU has yet to get.
+    /// If that takes no more, it says why by itself.
+    pub fn replay(mut self, qemu: Option<(&UnixStream, &Shared)>) -> Result<Vec<u8>> {
+        let feeder = qemu.map(|(qemu, shared)| Feeder::new(qemu, || shared.sum_early()));
         let mut writer = feeder.map(|feeder| BufWriter::with_capacity(RELAY_BYTES, feeder));
         let mut page = [0; PAGE_BYTES];
         while let length @ 1.. = self.read(&mut page).map_err(unreadable)? {
             writer.take_if(|writer| writer.write_all(&page[..length]).is_err());
         }
-        drop(writer);
-        let _ = qemu.map(|(qemu, _)| qemu.shutdown(Shutdown::Write));
-        Ok(())
+        let feeder = writer.and_then(|writer| writer.into_inner().ok());
+        Ok(feeder.map(Feeder::into_devices).unwrap_or_default())
     }
 }
 

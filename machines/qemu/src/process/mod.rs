@@ -11,6 +11,7 @@ mod injection;
 pub mod launch;
 mod limits;
 pub mod logged;
+mod long_lines;
 pub mod memory;
 pub mod page_map;
 pub mod pins;

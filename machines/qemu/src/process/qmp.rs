@@ -14,6 +14,8 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg}
 use serde_json::{Value, json};
 use stillpoint_supervisor::server::thread;
 
+use super::long_lines;
+
 /// A guest that has taken over its QEMU must not exhaust the supervisor.
 const LONGEST_LINE: u64 = 1 << 20;
 const MOST_EVENTS: usize = 1 << 16;
@@ -173,6 +175,9 @@ impl Qmp {
         let mut line = Vec::new();
         match self.socket.by_ref().take(LONGEST_LINE).read_until(b'\n', &mut line)? {
             0 => Err(io::Error::other("QEMU has ended")),
+            _ if line.last() != Some(&b'\n') => {
+                long_lines::read(line.chain(&mut self.socket), LONGEST_LINE as usize)
+            }
             _ => Ok(serde_json::from_slice(&line)?),
         }
     }

@@ -11,8 +11,6 @@ use stillpoint_supervisor::server::{Doorbell, thread};
 
 use super::qmp::Qmp;
 
-/// A guest that has taken over its QEMU must not exhaust the supervisor.
-pub const LONGEST_STATE: u64 = 32 << 20;
 /// Most states fit, so QEMU need not wait for the reader.
 const PIPE_BYTES: libc::c_int = 256 << 10;
 
@@ -21,12 +19,14 @@ pub struct StatePipe {
     /// By which QEMU opens the other end.
     name: String,
     is_done: Doorbell,
+    /// A guest that has taken over its QEMU must not exhaust the supervisor.
+    longest: u64,
 }
 
 impl StatePipe {
     /// The inner error leaves QEMU as it was, here and below.
     #[allow(unsafe_code)]
-    pub fn lend(qmp: &mut Qmp) -> io::Result<Result<Self, String>> {
+    pub fn lend(qmp: &mut Qmp, longest: u64) -> io::Result<Result<Self, String>> {
         let open = || {
             let (reader, writer) = io::pipe()?;
             rustix::io::ioctl_fionbio(&reader, true)?;
@@ -45,7 +45,12 @@ impl StatePipe {
             Err(cause) => return Ok(Err(cause.to_string())),
         };
         let number = qmp.give(&writer)?;
-        Ok(number.map(|number| Self { reader, name: format!("/proc/self/fd/{number}"), is_done }))
+        Ok(number.map(|number| Self {
+            reader,
+            name: format!("/proc/self/fd/{number}"),
+            is_done,
+            longest,
+        }))
     }
 
     pub fn save(&self, qmp: &mut Qmp) -> io::Result<Result<Vec<u8>, String>> {
@@ -76,11 +81,11 @@ impl StatePipe {
             ];
             // If it is interrupted, this only reads early.
             let _ = poll(&mut watched, None);
-            let room = LONGEST_STATE - state.len() as u64;
+            let room = self.longest - state.len() as u64;
             match (&self.reader).take(room).read_to_end(&mut state) {
                 Err(cause) if cause.kind() == ErrorKind::WouldBlock => {}
                 // QEMU must not block, so the rest is read too.
-                _ if state.len() as u64 == LONGEST_STATE => {
+                _ if state.len() as u64 == self.longest => {
                     is_too_long = true;
                     state.clear();
                     continue;

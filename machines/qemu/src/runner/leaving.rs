@@ -8,10 +8,16 @@ use stillpoint_machine::takeover::is_with_libvirt;
 use stillpoint_runstate::Epoch;
 
 use super::Runner;
+use crate::definition::firmware::COVER_NODE;
+use crate::files::drive::Drive;
 use crate::process::blocks;
 use crate::process::state_pipe::StatePipe;
 use crate::stream::departure::{Departure, Halt};
-use crate::stream::device_state;
+use crate::stream::{device_state, failed_requests, write_cache};
+
+fn unsaved(cause: String) -> String {
+    format!("cannot save the VM's devices: {cause}")
+}
 
 impl Runner<'_> {
     pub(super) fn tend_departure(&mut self) -> io::Result<()> {
@@ -43,16 +49,48 @@ impl Runner<'_> {
     }
 
     /// The inner error ends only the move, here and below.
+    fn note_caches(&mut self, departure: &Departure) -> io::Result<Result<(), String>> {
+        let files = self.shared.files.lock().clone();
+        let uncached = write_cache::ask(&mut self.qmp, &files.drives)?;
+        *files.uncached.lock() = uncached;
+        Ok(if departure.terms.keeps_caches {
+            Ok(())
+        } else {
+            write_cache::check_needs_no_help(&files)
+        })
+    }
+
+    /// Of a QEMU that has stopped.
+    pub(super) fn save_devices(&mut self) -> io::Result<Result<Vec<u8>, String>> {
+        let saved = match self.lend_pipe()? {
+            Ok(()) => self.state_pipe.as_ref().expect("it is lent").save(&mut self.qmp)?,
+            Err(cause) => Err(cause),
+        };
+        Ok(saved.map_err(unsaved))
+    }
+
+    fn lend_pipe(&mut self) -> io::Result<Result<(), String>> {
+        if self.state_pipe.is_some() {
+            return Ok(Ok(()));
+        }
+        let longest = self.shared.files.lock().longest_state();
+        Ok(StatePipe::lend(&mut self.qmp, longest)?.map(|pipe| self.state_pipe = Some(pipe)))
+    }
+
     fn prepare(&mut self, departure: &Departure) -> io::Result<Result<(), String>> {
         // The save of the devices does not look at them.
         let migration = self.qmp.call("query-migrate", json!({}))?;
         if let Some(blocker) = migration["blocked-reasons"][0].as_str() {
             return Ok(Err(format!("QEMU cannot send the VM: {blocker}")));
         }
-        if self.state_pipe.is_none() {
-            match StatePipe::lend(&mut self.qmp)? {
-                Ok(pipe) => self.state_pipe = Some(pipe),
-                Err(cause) => return Ok(Err(format!("cannot save the VM's devices: {cause}"))),
+        if let Err(cause) = self.lend_pipe()?.map_err(unsaved).and(self.note_caches(departure)?) {
+            return Ok(Err(cause));
+        }
+        // The final pause would find the same, after all the copying.
+        if self.pass.is_none() && self.sending.is_none() && self.status()? == "io-error" {
+            let checked = self.save_devices()?.and_then(|it| failed_requests::check_can_move(&it));
+            if checked.is_err() {
+                return Ok(checked);
             }
         }
         let blocks = blocks::list(&mut self.qmp)?;
@@ -65,13 +103,18 @@ impl Runner<'_> {
         let note = |change: &mut dyn FnMut(&mut Halt)| {
             departure.change(|course| course.halt_under(hold).into_iter().for_each(change));
         };
-        let unsaved = |cause: String| format!("cannot save the VM's devices: {cause}");
-        let pipe = self.state_pipe.as_ref().expect("the move has been prepared");
-        let saved = match pipe.save(&mut self.qmp)? {
+        let mut saved = match self.save_devices()? {
             Ok(saved) => saved,
-            Err(cause) => return Ok(Err(unsaved(cause))),
+            Err(cause) => return Ok(Err(cause)),
         };
         note(&mut |halt| halt.has_saved = true);
+        if let Err(cause) =
+            failed_requests::check_can_move(&saved).and(self.note_caches(departure)?)
+        {
+            return Ok(Err(cause));
+        }
+        // For a reader that does not.
+        write_cache::mend_ata(&mut saved);
         let (run_state, blocks) = (self.status()?, blocks::list(&mut self.qmp)?);
         let place = |it: &blocks::Block| (it.address, it.most_bytes);
         let first = departure.course.lock().blocks.clone().unwrap_or_default();
@@ -99,8 +142,7 @@ impl Runner<'_> {
         let (drives, locks) = (files.shared_writable_drives(), files.locks);
         let has_local_disks = !files.luggage.disks.is_empty();
         self.shared.board.lock().lacks_disks = true;
-        let one =
-            |drive: &crate::files::drive::Drive| json!({"node-name": drive.node, "active": false});
+        let one = |node: &str| json!({"node-name": node, "active": false});
         let ticket = self.shared.control.with(|it| it.state().tenure.ticket().cloned());
         let commands = match drives.len() {
             // Its QEMU opens the local images too, where they are.
@@ -108,7 +150,13 @@ impl Runner<'_> {
                 vec![json!({"active": false})]
             }
             2.. if !has_local_disks => vec![json!({"active": false})],
-            _ => drives.iter().map(one).collect(),
+            _ => {
+                if drives.iter().any(Drive::is_nvram) {
+                    // It may be gone. Any other failure shows again below.
+                    let _ = self.qmp.ask("blockdev-set-active", one(COVER_NODE))?;
+                }
+                drives.iter().map(|drive| one(&drive.node)).collect()
+            }
         };
         for command in commands {
             if let Err(cause) = self.qmp.ask("blockdev-set-active", command)? {

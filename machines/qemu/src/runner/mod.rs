@@ -5,6 +5,7 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod clock;
+mod dropped;
 mod leaving;
 mod log;
 mod odometer;
@@ -143,13 +144,6 @@ impl<'a> Runner<'a> {
         self.qmp.call("migrate-incoming", json!({"uri": uri, "exit-on-error": false}))?;
         self.is_loading = true;
         Ok(ours)
-    }
-
-    pub fn finish_loading(&mut self) -> io::Result<()> {
-        while self.is_loading {
-            self.wait(None)?;
-        }
-        Ok(())
     }
 
     /// Returns when QEMU is to be discarded, or replaced.
@@ -432,6 +426,10 @@ impl<'a> Runner<'a> {
     }
 
     fn reset(&mut self) -> io::Result<()> {
+        if !self.end_failed_requests()? {
+            self.needs_reset = true;
+            return Ok(());
+        }
         // Hardware maps the firmware's ROM back in, and QEMU does not. The firmware then asks for a
         // second reset; or, if it had only begun to copy itself to RAM, never starts again.
         let pam = self.pam_address();
@@ -513,8 +511,9 @@ impl<'a> Runner<'a> {
         let loaded = match status.as_str() {
             Some("completed") => {
                 self.shared.board.lock().lacks_disks = true;
+                let caches = self.restore_caches()?;
                 let sum = || self.shared.sum_as_loaded();
-                self.check_tsc_rate().and_then(|()| self.shared.if_compared(sum))
+                self.check_tsc_rate().and(caches).and_then(|()| self.shared.if_compared(sum))
             }
             Some("failed") => Err(format!("QEMU cannot load the VM: {}", self.migration_error()?)),
             _ => return Ok(()),

@@ -1,4 +1,4 @@
-//! Writes a stream to the QEMU that loads it, and stops once between the RAM and the devices.
+//! Writes a stream to the QEMU that loads it, as far as the end of the RAM, and keeps the devices.
 //!
 //! Only there is RAM as the stream has it. Loading a device may write to it: KVM stores the time
 //! of day for a guest that uses kvmclock.
@@ -17,13 +17,19 @@ pub struct Feeder<'a, F> {
     /// It is never called for a stream of an unknown form.
     after_ram: Option<F>,
     records: Records,
-    /// The start of a record.
+    /// The start of a record, or all that has followed the RAM.
     held: Vec<u8>,
+    has_ram_ended: bool,
 }
 
 impl<'a, F: FnOnce()> Feeder<'a, F> {
-    pub fn new(qemu: &'a UnixStream, after_ram: Option<F>) -> Self {
-        Self { qemu, after_ram, records: Records::default(), held: Vec::new() }
+    pub fn new(qemu: &'a UnixStream, after_ram: F) -> Self {
+        let (records, held, has_ram_ended) = Default::default();
+        Self { qemu, after_ram: Some(after_ram), records, held, has_ram_ended }
+    }
+
+    pub fn into_devices(self) -> Vec<u8> {
+        self.held
     }
 
     /// Returns once QEMU has read them, or has ended.
@@ -38,7 +44,9 @@ impl<'a, F: FnOnce()> Feeder<'a, F> {
 
 impl<F: FnOnce()> Write for Feeder<'_, F> {
     fn write(&mut self, piece: &[u8]) -> io::Result<usize> {
-        if self.after_ram.is_none() {
+        if self.has_ram_ended {
+            return self.held.write(piece);
+        } else if self.after_ram.is_none() {
             return self.qemu.write(piece);
         }
         let mut held = std::mem::take(&mut self.held);
@@ -54,7 +62,8 @@ impl<F: FnOnce()> Write for Feeder<'_, F> {
                     self.deliver(&held[..start])?;
                     self.deliver(&held[start..end])?;
                     self.after_ram.take().into_iter().for_each(|act| act());
-                    break end..held.len();
+                    self.has_ram_ended = true;
+                    break end..end;
                 }
                 Err(Unread::CutShort) => break 0..start,
                 Err(Unread::Unknown) => {
@@ -111,8 +120,9 @@ mod tests {
                     ram.store(page, SeqCst);
                     ram.store(bytes.nth(8).unwrap(), SeqCst);
                 });
-                let mut feeder = Feeder::new(&ours, Some(|| seen = Some(ram.load(SeqCst))));
+                let mut feeder = Feeder::new(&ours, || seen = Some(ram.load(SeqCst)));
                 stream.chunks(piece_bytes).for_each(|piece| feeder.write_all(piece).unwrap());
+                (&ours).write_all(&feeder.into_devices()).unwrap();
             });
             assert_eq!((seen, ram.into_inner()), (Some(1), 2));
         }

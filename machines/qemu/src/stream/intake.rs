@@ -35,9 +35,10 @@ enum Stage {
 }
 
 /// The pages that had been stored.
-#[derive(Default)]
 pub struct Kept {
-    pub batches: Vec<(Vec<PageNumber>, Vec<u8>)>,
+    pub pages: Vec<PageNumber>,
+    /// In one piece, since the allocator would keep many small ones when they are freed.
+    pub contents: Vec<u8>,
     /// These were no longer as they had been stored, and are now zero.
     pub changed: Vec<PageNumber>,
 }
@@ -92,20 +93,19 @@ impl Intake {
             return Err(io::Error::other("it has no pages to keep"));
         };
         let filled = Vec::from_iter((0..memory.pages()).filter(|page| stored.of(*page) != 0));
-        let mut kept = Kept::default();
-        for pages in filled.chunks(LANE_PAGES) {
-            let mut bytes = vec![0; pages.len() * PAGE_BYTES];
-            memory.read(pages, &mut bytes)?;
+        let (mut contents, mut changed) = (vec![0; filled.len() * PAGE_BYTES], Vec::new());
+        let batches = filled.chunks(LANE_PAGES).zip(contents.chunks_mut(LANE_PAGES * PAGE_BYTES));
+        for (pages, bytes) in batches {
+            memory.read(pages, bytes)?;
             for (page, content) in pages.iter().zip(bytes.chunks_mut(PAGE_BYTES)) {
                 if hash(content) != stored.of(*page) {
                     content.fill(0);
-                    kept.changed.push(*page);
+                    changed.push(*page);
                 }
             }
-            kept.batches.push((pages.into(), bytes));
         }
         *stage = Stage::Early;
-        Ok(kept)
+        Ok(Kept { pages: filled, contents, changed })
     }
 
     fn end_wait(&self) {

@@ -38,6 +38,8 @@ struct Index {
     omits_boot: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     blocks: Option<Vec<Block>>,
+    #[serde(default)]
+    uncached: Option<Vec<String>>,
 }
 
 /// The files of the copy that wrote a stream.
@@ -50,6 +52,8 @@ pub struct Preface {
     pub boot: Option<BootFiles>,
     /// In the order of their pages' numbers. None if QEMU's stream follows.
     pub blocks: Option<Vec<Block>>,
+    /// As [told](crate::definition::uncached::Uncached::told) when the stream began.
+    pub uncached: Option<Vec<String>>,
 }
 
 /// How QEMU begins every stream.
@@ -74,8 +78,9 @@ impl OwnFiles {
         let left: u64 = boot_bytes.iter().sum();
         let writable = if self.names_writable { self.writable.editions()? } else { Vec::new() };
         let (editions, vendor) = (self.editions_with_bases()?.now(), self.vendor.clone());
-        let index =
-            encoding::encode(&Index { editions, boot_bytes, writable, vendor, omits_boot, blocks });
+        let uncached = self.uncached.lock().told();
+        let index = Index { editions, boot_bytes, writable, vendor, omits_boot, blocks, uncached };
+        let index = encoding::encode(&index);
         let index = [&[END_MARK][..], &(index.len() as u32).to_be_bytes(), &index].concat();
         let length = (index.len() as u32 + left as u32).to_be_bytes();
         put(&[&header(&self.machine_type), &PACKAGE[..], &length, &index].concat())?;
@@ -107,7 +112,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     let mut index = Vec::new();
     let length = number(package)?.min(LONGEST_INDEX);
     package.take(length.into()).read_to_end(&mut index)?;
-    let Index { editions, boot_bytes, writable, vendor, omits_boot, blocks } =
+    let Index { editions, boot_bytes, writable, vendor, omits_boot, blocks, uncached } =
         encoding::decode(&index).map_err(|_| damaged())?;
     if boot_bytes.len() > 3 {
         return Err(damaged());
@@ -120,7 +125,7 @@ pub fn read(stream: &mut impl Read, machine_type: &str) -> io::Result<(Option<Pr
     // A later release may add to it.
     io::copy(package, &mut io::sink())?;
     let boot = (!omits_boot).then_some(boot);
-    Ok((Some(Preface { editions, writable, vendor, boot, blocks }), header))
+    Ok((Some(Preface { editions, writable, vendor, boot, blocks, uncached }), header))
 }
 
 fn number(stream: &mut impl Read) -> io::Result<u32> {

@@ -28,6 +28,9 @@ pub struct SavedVm {
     /// The writable disks as the source has left them, if nothing bars other writers meanwhile.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unguarded: Option<Vec<crate::files::editions::Edition>>,
+    /// As [told](crate::definition::uncached::Uncached::told) in the final pause.
+    #[serde(default)]
+    pub uncached: Option<Vec<String>>,
     #[serde(default, skip_serializing)]
     pub addendum: Option<Addendum>,
 }

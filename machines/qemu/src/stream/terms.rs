@@ -16,6 +16,9 @@ pub struct Terms {
     /// It can take the shared images while its source still bars other writers.
     #[serde(default)]
     pub shares_locks: bool,
+    /// It keeps off a disk's write cache that the guest has turned off. One of 0.6.0 does not.
+    #[serde(default)]
+    pub keeps_caches: bool,
 }
 
 /// All that a destination has told its source.

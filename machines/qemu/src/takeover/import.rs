@@ -3,6 +3,7 @@
 use std::io::{self, Error, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::UnixStream;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -20,9 +21,11 @@ use stillpoint_supervisor::server::{cannot, out_of_place, thread};
 use super::battery::{self, Clock};
 use super::mend::Pair;
 use crate::board::Shared;
+use crate::definition::uncached::Uncached;
+use crate::files::drive::Drive;
+use crate::migration::incoming::{prepare_for, restart};
 use crate::network::tap;
 use crate::process::blocks;
-use crate::process::state_pipe::LONGEST_STATE;
 use crate::stream::outgoing::{DEEP_BYTES, RELAY_BYTES};
 use crate::stream::records::{Record, Records, Unread};
 
@@ -57,6 +60,11 @@ impl Import {
         stream: UnixStream,
         inlet: UnixStream,
     ) -> Result<()> {
+        let files = shared.files.lock().clone();
+        let inlet = match files.take_uncached(uncached_of(theirs, &files.drives)) {
+            true => restart(shared, files.boot).map_err(cannot("start another QEMU"))?,
+            false => inlet,
+        };
         let own = shared.errands.run(|qmp| {
             // More would draw the guest's frames to this tap while libvirt's copy may run on. With
             // none, QEMU frees a virtio card's timer, and crashes at the card's next reset.
@@ -68,7 +76,7 @@ impl Import {
         let shared = shared.clone();
         let carry = move || {
             Role::Bulk.assume();
-            if let Err(cause) = relay(&stream, &inlet) {
+            if let Err(cause) = relay(&shared, &stream, &inlet) {
                 shared.post(|board| _ = board.loaded.get_or_insert(Err(cause.to_string())));
             }
             let _ = inlet.shutdown(Shutdown::Write);
@@ -88,9 +96,21 @@ impl Import {
     }
 }
 
+/// An image that cannot be told from ours may be any of them.
+fn uncached_of(theirs: &TheirQemu, drives: &[Drive]) -> Uncached {
+    let inode = |found: io::Result<std::fs::Metadata>| found.ok().map(|it| (it.dev(), it.ino()));
+    let drive_at = |path: &String| {
+        let wanted = inode(std::fs::metadata(path))?;
+        drives.iter().find(|it| inode(it.file.metadata()) == Some(wanted)).map(|it| &it.node)
+    };
+    let nodes: Option<Vec<_>> =
+        theirs.uncached.as_ref().and_then(|it| it.iter().map(drive_at).collect());
+    Uncached::guess(drives, |drive| nodes.as_ref().is_none_or(|it| it.contains(&&drive.node)))
+}
+
 /// Memory passes as it comes, and the devices once all have come. If our QEMU takes no more, it
 /// says why by itself.
-fn relay(mut theirs: &UnixStream, mut ours: &UnixStream) -> io::Result<()> {
+fn relay(shared: &Shared, mut theirs: &UnixStream, mut ours: &UnixStream) -> io::Result<()> {
     // The system's limit only makes it slower.
     let _ = set_socket_send_buffer_size(ours, DEEP_BYTES);
     let unknown = || Error::other("the stream of libvirt's QEMU has an unknown form");
@@ -119,8 +139,10 @@ fn relay(mut theirs: &UnixStream, mut ours: &UnixStream) -> io::Result<()> {
     }
     Role::Control.assume();
     buffer.truncate(held);
-    theirs.take(LONGEST_STATE).read_to_end(&mut buffer)?;
+    let longest = shared.files.lock().longest_state();
+    theirs.take(longest).read_to_end(&mut buffer)?;
     battery::follow(Clock::Vms, &mut buffer, SystemTime::now()).ok_or_else(unknown)?;
+    prepare_for(shared, &mut buffer)?;
     // Our QEMU does not read the description at the end.
     let _ = ours.write_all(&buffer);
     Ok(())

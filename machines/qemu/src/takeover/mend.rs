@@ -144,7 +144,7 @@ mod tests {
         (ours[at(2)], theirs[at(2)]) = (1, 2);
         (ours[at(3000)], theirs[at(5000)], theirs[at(PAGES - 1)]) = (3, 4, 5);
         let (ram, own) = (Ram::of_own(&ours[..at(PAGES - 1) - 9]), blocks::parse_all(&table(ours)));
-        let qemu = TheirQemu { pid: std::process::id(), blocks: table(theirs) };
+        let qemu = TheirQemu { pid: std::process::id(), blocks: table(theirs), uncached: None };
         let pair = Pair::new(ram.clone(), &own, &qemu).unwrap();
         assert_eq!((pair.mend().unwrap(), pair.mend().unwrap()), (4, 0));
         assert!(std::hint::black_box(ours) == theirs);

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use stillpoint_api::{DiskFormat, Vm};
+use stillpoint_api::{Device, DiskFormat, Vm};
 use stillpoint_machine::{Loan, MachineError, Result, Shape};
 use stillpoint_os::{Cgroups, read_if_present};
 
@@ -53,7 +53,8 @@ pub fn needed_by(shape: &Shape) -> u64 {
     let images = formats.filter(|format| *format == DiskFormat::Qcow2).count() as u64;
     let hypervisor =
         PER_HYPERVISOR + u64::from(shape.vcpus) * PER_REAL_VCPU + images * PER_QCOW2_DISK;
-    let own = PER_PROCESS + if shape.machine.is_some() { hypervisor } else { 0 };
+    let video = vm.hardware.iter().flat_map(|it| &it.devices).map(Device::video_bytes).sum::<u64>();
+    let own = PER_PROCESS + video + if shape.machine.is_some() { hypervisor } else { 0 };
     shape.memory_bytes + shape.memory_bytes / BYTES_PER_TABLE_BYTE + own
 }
 
@@ -174,19 +175,25 @@ mod tests {
 
     use super::*;
 
+    fn needed_for(vm: serde_json::Value) -> u64 {
+        let (id, machine) = ("0".repeat(32).parse().unwrap(), Some(vm.to_string()));
+        needed_by(&Shape { id, name: "g".into(), vcpus: 1, memory_bytes: 0, machine })
+    }
+
+    #[test]
+    fn room_is_kept_for_video_memory() {
+        for display in [json!({"model": "vga", "memory": "256MiB"}), json!({"model": "virtio_vga"})]
+        {
+            let needed = needed_for(json!({"hardware": {"devices": [display]}}));
+            assert!(needed >= needed_for(json!({})) + 256 * MIB);
+        }
+    }
+
     #[test]
     fn room_is_kept_for_the_tables_of_each_qcow2_disk() {
         let needed = |format| {
             let disks = ["/a", "/b"].map(|path| json!({"path": path, "format": format}));
-            let (id, machine) =
-                ("0".repeat(32).parse().unwrap(), json!({"disks": disks}).to_string());
-            needed_by(&Shape {
-                id,
-                name: "g".into(),
-                vcpus: 1,
-                memory_bytes: 0,
-                machine: Some(machine),
-            })
+            needed_for(json!({"disks": disks}))
         };
         assert!(needed("qcow2") >= needed("raw") + 64 * MIB);
     }

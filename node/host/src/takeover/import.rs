@@ -63,6 +63,12 @@ pub async fn process_of(libvirt: &mut Libvirt, domain: &Domain) -> Result<Proces
     Process::of_thread(thread, &domain.uuid).map_err(failed)
 }
 
+fn uncached_images(disks: &serde_json::Value) -> Option<Vec<String>> {
+    let images = disks.as_array()?.iter().map(|disk| &disk["inserted"]);
+    let uncached = images.filter(|it| it["ro"] == false && it["cache"]["writeback"] == false);
+    uncached.map(|it| it["file"].as_str().map(Into::into)).collect()
+}
+
 /// Why libvirt or its QEMU could not give the domain a stream now.
 async fn hindrances(libvirt: &mut Libvirt, domain: &Domain) -> Result<Vec<String>> {
     let status = libvirt.ask_qemu(domain, "query-status").await?["status"].take();
@@ -146,8 +152,9 @@ impl Host {
         shown.refusals.extend(process.check_rights().err());
         let asked = json!({"command-line": "info ramblock"});
         let blocks = libvirt.tell_qemu(domain, "human-monitor-command", asked, None).await?;
-        let theirs =
-            TheirQemu { pid: process.id.pid, blocks: blocks.as_str().unwrap_or("").into() };
+        let uncached = uncached_images(&libvirt.ask_qemu(domain, "query-block").await?);
+        let blocks = blocks.as_str().unwrap_or("").into();
+        let theirs = TheirQemu { pid: process.id.pid, blocks, uncached };
         let bridge = terms.bridges.clone().into_iter().collect();
         let blocks = Some(theirs.blocks.clone());
         let offers = Vec::from_iter(self.qemu().as_deref().cloned());

@@ -49,12 +49,12 @@ pub fn assert_alike(now: &str, before: &str) {
     assert!(now == before, "it has gained {gained:#?}\nand lost {lost:#?}");
 }
 
-async fn move_to(lab: &Lab, host: &str) {
+pub async fn move_to(lab: &Lab, host: &str) {
     lab.assert_commits(&lab.api.migrate(unhurried("g", host)).await.unwrap().id).await;
 }
 
 /// It has the test guest's own disk, and what these flags give it.
-async fn create(lab: &Lab, flags: &str) {
+pub async fn create(lab: &Lab, flags: &str) {
     let vm = with_drivers(lab.define_vm("g", "shell=1").unwrap());
     let mut create =
         lab.command(&format!("guest create g --machine qemu --memory 192MiB --host {A}"));

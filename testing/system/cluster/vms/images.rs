@@ -52,10 +52,6 @@ async fn a_paused_vms_disks_are_locked_after_a_move_and_after_a_restore() {
 /// A new VM cannot have one.
 pub async fn restart_with_a_bitmap(lab: &Lab, image: &str) {
     assert_free_once_stopped(lab, &[image.into()]).await;
-    start_with_a_bitmap(lab, image).await;
-}
-
-async fn start_with_a_bitmap(lab: &Lab, image: &str) {
     let add =
         Command::new("qemu-img").args(["bitmap", "--add", image, "changes"]).output().unwrap();
     assert!(add.status.success(), "{add:?}");
@@ -70,24 +66,20 @@ const WRITER: &[u8] =
 #[tokio::test]
 async fn a_delete_lets_qemu_close_its_images_and_does_not_wait_for_ever() {
     let Some(lab) = lab_for("a deleted VM's images", |_| {}).await else { return };
-    let lazy = path(&lab, "lazy");
-    let arguments = ["create", "-qf", "qcow2", "-o", "lazy_refcounts=on", &lazy, "16M"];
-    if let Err(cause) = Command::new("qemu-img").args(arguments).status() {
+    let image = path(&lab, "qcow2");
+    let qemu_img = |words: &str| Command::new("qemu-img").args(words.split(' ')).output();
+    if let Err(cause) = qemu_img(&format!("create -qf qcow2 {image} 16M")) {
         return leave_out("a deleted VM's images", &format!("qemu-img does not run: {cause}"));
     }
-    let is_unclean = || fs::read(&lazy).unwrap()[79] & 1 != 0;
-    let disks = json!([{"path": publish(&lab, "boot", WRITER)}, {"path": lazy, "format": "qcow2"}]);
-    lab.create(vm("g", "16MiB", json!({"disks": disks}))).await;
-    assert_free_once_stopped(&lab, std::slice::from_ref(&lazy)).await;
-    // Only a write that allocates marks the image, and the first boot may have made that one.
-    assert!(Command::new("qemu-img").args(arguments).status().unwrap().success());
-    // Only beside a bitmap does QEMU keep to lazy refcounts, and so mark the image while it is open.
-    start_with_a_bitmap(&lab, &lazy).await;
-    eventually("it has written", async || {
-        ensure!(is_unclean());
-        Ok(())
-    })
-    .await;
+    // QEMU marks a stored bitmap for as long as it has the image open.
+    let is_unclean = || {
+        let info = qemu_img(&format!("info -U {image}")).unwrap();
+        assert!(info.status.success(), "{info:?}");
+        String::from_utf8_lossy(&info.stdout).contains("in-use")
+    };
+    lab.create(vm("g", "16MiB", json!({"disks": [{"path": image, "format": "qcow2"}]}))).await;
+    restart_with_a_bitmap(&lab, &image).await;
+    assert!(is_unclean());
     eventually("it is deleted", async || Ok(lab.api.delete_guest("g").await?)).await;
     assert!(!is_unclean(), "the image is as after a crash");
 
@@ -204,7 +196,19 @@ fn tool_writes(image: &str) -> bool {
 
 #[tokio::test]
 async fn no_tool_writes_an_image_with_lazy_refcounts_in_a_switch_over() {
+    assert_no_tool_writes_in_a_switch_over(false).await;
+}
+
+#[tokio::test]
+async fn no_tool_writes_an_image_with_stored_bitmaps_in_a_switch_over() {
+    assert_no_tool_writes_in_a_switch_over(true).await;
+}
+
+async fn assert_no_tool_writes_in_a_switch_over(has_bitmap: bool) {
     let Some((lab, images)) = lab_with_qcow2("lazy_refcounts=on").await else { return };
+    if has_bitmap {
+        restart_with_a_bitmap(&lab, &images[2]).await;
+    }
     for (step, to, commits) in [(Step::Verified, B, true), (Step::Sealed, C, false)] {
         let (id, reached) = lab.hold_at(step, unhurried("g", to)).await;
         assert!(!tool_writes(&images[2]), "another program has written the image");
@@ -217,6 +221,7 @@ async fn no_tool_writes_an_image_with_lazy_refcounts_in_a_switch_over() {
     }
     lab.move_to("g", A).await;
     assert_free_once_stopped(&lab, &images).await;
+    assert!(Command::new("qemu-img").args(["check", "-q", &images[2]]).status().unwrap().success());
 }
 
 /// A source's QEMU would repair one that is marked, when it takes it back unasked.
@@ -267,37 +272,6 @@ async fn a_new_vm_cannot_write_a_shared_image_with_stored_bitmaps() {
     eventually("it is deleted", async || Ok(lab.api.delete_guest("reader").await?)).await;
     assert!(qemu_img(&["bitmap", "--remove", &image, "changes"]));
     lab.create(new("g", false)).await;
-}
-
-/// Has a tool write the image while the VM is in its switch-over, which then commits.
-async fn write_in_a_switch_over(lab: &Lab, image: &str, to: &str) {
-    let (id, reached) = lab.hold_at(Step::Verified, unhurried("g", to)).await;
-    assert!(tool_writes(image));
-    drop(reached);
-    lab.assert_commits(&id).await;
-    let hold = eventually("it is held or runs", async || {
-        let now = lab.api.guest("g").await?;
-        let hold = now.holds.into_iter().find(|hold| hold.kind == HoldKind::DiskError);
-        ensure!(hold.is_some() || now.executing);
-        Ok(hold)
-    })
-    .await;
-    lab.resume("g", hold.expect("it runs on a disk that another program has written").epoch).await;
-    lab.assert_runs("g").await;
-}
-
-#[tokio::test]
-async fn a_vm_with_stored_bitmaps_is_held_only_if_another_program_has_written_its_image() {
-    let Some((lab, [.., image])) = lab_with_qcow2("lazy_refcounts=on").await else { return };
-    restart_with_a_bitmap(&lab, &image).await;
-    let (id, reached) = lab.hold_at(Step::Sealed, unhurried("g", B)).await;
-    let _ = lab.api.cancel_migration(&id).await;
-    drop(reached);
-    lab.assert_aborts(&id).await;
-    lab.assert_runs("g").await;
-    lab.assert_commits(&lab.api.migrate(unhurried("g", C)).await.unwrap().id).await;
-    lab.assert_runs("g").await;
-    write_in_a_switch_over(&lab, &image, B).await;
 }
 
 #[tokio::test]

@@ -86,7 +86,7 @@ async fn the_move_of_a_vm_with_a_writable_disk_has_an_outcome_though_its_source_
 }
 
 /// The copy on `victim` dies with its daemon at go. Returns once the other host has pledged.
-async fn pledge_without(lab: &Lab, victim: &str) -> Fault {
+pub async fn pledge_without(lab: &Lab, victim: &str) -> Fault {
     let order = NewMigration { deadline: Some(unit("25s")), ..unhurried("g", B) };
     let (id, reached) = lab.hold_at(Step::Given, order).await;
     let outage = lab.fault(FaultKind::Kill, victim).await;

@@ -204,3 +204,15 @@ async fn a_torn_variable_costs_the_next_boot_few_syncs() {
         stillpoint_qemu::probe::leave_out("a torn variable", &"its folder counts no writes");
     }
 }
+
+#[tokio::test]
+async fn a_vm_with_a_shared_nvram_and_a_local_disk_moves_before_and_after_a_backup() {
+    let Some(lab) = lab_for("a shared nvram", |_| {}).await else { return };
+    let disk = format!("--disk local:root,size=1MiB --nvram {}", path(&lab, "nvram"));
+    let create = "guest create g --machine qemu --vcpus 1 --memory 128MiB --firmware uefi";
+    lab.cli(&format!("{create} --host {A} {disk}")).await.done();
+    super::devices::move_to(&lab, B).await;
+    super::backups::take(&lab, scratch().path()).await;
+    super::devices::move_to(&lab, A).await;
+    lab.assert_runs("g").await;
+}

@@ -4,6 +4,7 @@ mod drains;
 mod faults;
 mod streams;
 mod takeover;
+mod write_caches;
 
 use std::fs;
 use std::process::{Command, Stdio};

@@ -197,6 +197,21 @@ impl DeviceModel {
 }
 
 impl Device {
+    /// What a display has besides the VM's RAM, with its pictures.
+    pub fn video_bytes(&self) -> u64 {
+        match self.model {
+            DeviceModel::Vga | DeviceModel::Cirrus | DeviceModel::VirtioVga => {
+                self.memory.map_or(16 << 20, |it| it.0) + self.picture_bytes()
+            }
+            _ => 0,
+        }
+    }
+
+    /// The most that QEMU keeps of a guest's pictures, in the device's own state.
+    pub fn picture_bytes(&self) -> u64 {
+        if self.model == DeviceModel::VirtioVga { 256 << 20 } else { 0 }
+    }
+
     pub fn new(model: DeviceModel) -> Self {
         serde_json::from_value(serde_json::json!({"model": model})).expect("it needs no other key")
     }
