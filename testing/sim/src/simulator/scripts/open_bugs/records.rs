@@ -4,7 +4,6 @@ use super::*;
 use crate::simulator::revoker::TOKEN;
 
 #[test]
-#[should_panic(expected = "the recovery has undone a stop that a controller took")]
 fn a_stop_through_a_controller_outlives_its_host_although_256_commands_wait_already() {
     play(|scene| async move {
         sleep(ms(3000)).await;
@@ -67,7 +66,6 @@ fn a_revocation_outlives_old_disks_of_the_ledger_and_of_most_hosts() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat takes durable back")]
 fn a_durable_resume_stays_durable_when_it_is_repeated_on_a_cut_off_host() {
     play(|scene| async move {
         sleep(ms(3000)).await;
