@@ -16,7 +16,7 @@ use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-const MAX_REPORT_BYTES: u64 = 4096;
+const MAX_REPORT_BYTES: u64 = 1 << 20;
 
 /// Waits for one attempt to reach a step. Dropping it disarms it.
 pub struct Trap(oneshot::Receiver<Reached>);

@@ -56,6 +56,7 @@ mod successors;
 mod swarm;
 mod travelling_rules;
 mod vm_copies;
+mod vm_definitions;
 mod vm_files;
 mod vm_networks;
 mod vm_reports;

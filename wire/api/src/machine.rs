@@ -28,6 +28,8 @@ const MAX_DISKS: usize = 32;
 const MAX_NICS: usize = 8;
 const MAX_PATH_BYTES: usize = 255;
 /// Linux's own limit on x86.
+/// Of a definition as JSON. With what its hosts add, it must fit one argument of a command line.
+pub const MAX_DEFINITION_BYTES: usize = 96 << 10;
 const MAX_CMDLINE_BYTES: usize = 2047;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -346,6 +348,17 @@ impl Vm {
     fn paths(&self) -> impl Iterator<Item = &String> {
         let disks = self.drives().filter(|disk| !disk.is_local()).map(|disk| &disk.path);
         self.kernel.iter().chain(&self.initrd).chain(disks).chain(&self.serial_log)
+    }
+
+    /// Only for what enters the cluster, since an older VM may be larger.
+    pub fn check_size(&self) -> Result<(), Problem> {
+        let bytes = self.describe().len();
+        if bytes > MAX_DEFINITION_BYTES {
+            return Err(Problem::invalid(format!(
+                "a VM's definition has at most {MAX_DEFINITION_BYTES} bytes as JSON, and this has {bytes}"
+            )));
+        }
+        Ok(())
     }
 
     pub fn check(&self) -> Result<(), Problem> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::{DeviceEdits, GuestChange, Problem, Result, Size, Vm, VmDisk};
+use crate::{DeviceEdits, Feature, GuestChange, Problem, Result, Size, Vm, VmDisk};
 
 impl GuestChange {
     /// Whether it asks for more than rules.
@@ -63,8 +63,14 @@ impl Vm {
         text.and_then(|it| serde_json::from_str::<Edition>(it).ok()).map_or(0, |it| it.edition)
     }
 
-    /// With `keys` in place of its own. Null is a key's default.
+    /// [`with_keys`](Self::with_keys), if a VM that has a process may become that.
     pub fn changed(&self, keys: &Map<String, Value>) -> Result<Self> {
+        let new = self.with_keys(keys)?;
+        self.check_may_become(&new).map(|()| new)
+    }
+
+    /// With `keys` in place of its own. Null is a key's default.
+    pub fn with_keys(&self, keys: &Map<String, Value>) -> Result<Self> {
         let mut all: Map<_, _> =
             serde_json::from_str(&self.describe()).map_err(Problem::invalid)?;
         all.extend(keys.clone());
@@ -110,7 +116,19 @@ impl Vm {
         }
         new.keep_hardware_of(self);
         new.retain_ids(|_| true);
-        self.check_may_become(&new).map(|()| new.with_slots_of(self))
+        self.check_store_suits(&new).map(|()| new.with_slots_of(self))
+    }
+
+    /// The firmware goes by the keys in its `nvram`, which are enrolled only when that is made.
+    fn check_store_suits(&self, new: &Self) -> Result<()> {
+        let is_secure = |vm: &Self| vm.hardware.iter().any(|it| it.is_on(Feature::SecureBoot));
+        let stores = self.nvram.as_ref().zip(new.nvram.as_ref());
+        if is_secure(self) != is_secure(new) && stores.is_some_and(|(a, b)| a.path == b.path) {
+            return Err(Problem::invalid(
+                "secure_boot rests on the keys in the VM's nvram, so it changes only with a new nvram",
+            ));
+        }
+        Ok(())
     }
 
     /// A guest may name its cards by their addresses. Slots that would be theirs anyway are left
@@ -133,7 +151,7 @@ impl Vm {
         self
     }
 
-    pub fn check_may_become(&self, new: &Self) -> Result<()> {
+    fn check_may_become(&self, new: &Self) -> Result<()> {
         let local = |vm: &Self| {
             let disks = vm.local_disks().map(|it| (it.path.clone(), it.format));
             disks.collect::<Vec<_>>()
@@ -207,6 +225,20 @@ mod tests {
         assert_eq!(slots_after(json!({"disk_edits": {"add": [disk("/c")]}})), [Some(3), Some(4)]);
         assert_eq!(slots_after(json!({"disks": [disk("/a")], "nics": [card]})), [Some(3)]);
         assert_eq!(slots_after(json!({"disk_edits": {"add": [disk("/d")]}})), [None]);
+    }
+
+    #[test]
+    fn secure_boot_changes_only_with_the_store_that_has_its_keys() {
+        for (was, wanted) in [(false, true), (true, false)] {
+            let hardware = |is_on| json!({"features": {"smm": true, "secure_boot": is_on}});
+            let old =
+                json!({"firmware": "uefi", "nvram": {"path": "/a"}, "hardware": hardware(was)});
+            let old: Vm = serde_json::from_value(old).unwrap();
+            let change = |keys: Value| old.changed(keys.as_object().unwrap());
+            let refusal = change(json!({"hardware": hardware(wanted)})).unwrap_err();
+            assert!(refusal.detail.contains("a new nvram"), "{refusal}");
+            change(json!({"hardware": hardware(wanted), "nvram": {"path": "/b"}})).unwrap();
+        }
     }
 
     #[test]

@@ -58,18 +58,22 @@ impl Policy {
             "/v1/snapshots/{id}" => (Scope::Holds, Lane::Other),
             _ => (Scope::Admin, Lane::Other),
         };
-        // A drain or rollout may name 40,000 hosts. Nothing else has a list in it.
-        let max_body_bytes =
-            if matches!(route, "/v1/drains" | "/v1/rollouts" | "/v1/rebalances") && !reads {
-                4 << 20
-            } else if route == "/v1/hosts/{host}/images" {
-                2 * stillpoint_api::MAX_PIECE_BYTES
-            } else if route == "/v1/rollouts/{id}/hosts/{host}/finish" {
-                // JSON takes up to six bytes for one.
-                SMALL_BODY_BYTES + 6 * stillpoint_api::MAX_PATCH_OUTPUT_BYTES
-            } else {
-                SMALL_BODY_BYTES
-            };
+        // A drain or rollout may name 40,000 hosts.
+        let max_body_bytes = if matches!(route, "/v1/drains" | "/v1/rollouts" | "/v1/rebalances")
+            && !reads
+        {
+            4 << 20
+        } else if matches!(route, "/v1/guests" | "/v1/guests/{guest}" | "/v1/imports") && !reads {
+            // With room for rules and indentation.
+            2 * stillpoint_api::MAX_DEFINITION_BYTES
+        } else if route == "/v1/hosts/{host}/images" {
+            2 * stillpoint_api::MAX_PIECE_BYTES
+        } else if route == "/v1/rollouts/{id}/hosts/{host}/finish" {
+            // JSON takes up to six bytes for one.
+            SMALL_BODY_BYTES + 6 * stillpoint_api::MAX_PATCH_OUTPUT_BYTES
+        } else {
+            SMALL_BODY_BYTES
+        };
         Self { scope, lane, max_body_bytes }
     }
 }

@@ -334,12 +334,17 @@ impl Controller {
         self.check_keeps_its_power(view, &host.name)?;
         stops.map_or(Ok(()), |_| view.check_obeys_stops(&host.name))?;
         let vm = vm.zip(host.qemu());
-        facts.machine = vm.map(|(mut vm, offer)| {
-            if lost.is_none() && new.snapshot.is_none() {
+        if let Some((mut vm, offer)) = vm {
+            let is_new = lost.is_none() && new.snapshot.is_none();
+            if is_new {
                 vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(true));
             }
-            complete(view, vm, id.0, offer, &rules.requires).describe()
-        });
+            let vm = complete(view, vm, id.0, offer, &rules.requires);
+            if is_new {
+                vm.check_size()?;
+            }
+            facts.machine = Some(vm.describe());
+        }
         let mut record = GuestRecord::new(facts, host.name.clone(), 0, Life::Starting);
         record.first_definition = definition_of(new);
         record.workload =

@@ -137,6 +137,9 @@ pub fn next_edition(
         let detail = format!("{name} is moving; wait for that, or cancel it");
         return Err(Problem::new(Code::AlreadyMigrating, detail));
     }
+    if vm.describe().len() > old_vm.describe().len() {
+        vm.check_size()?;
+    }
     let added = vm.nics.iter().filter(|nic| {
         let is_same =
             |it: &stillpoint_api::VmNic| (it.attachment(), &it.mac) == (nic.attachment(), &nic.mac);

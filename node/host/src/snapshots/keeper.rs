@@ -23,7 +23,6 @@ use crate::copy::facts_of;
 
 /// Small, since other calls between the two hosts wait behind it.
 pub const CHUNK_BYTES: usize = 256 << 10;
-const MAX_RECORD_BYTES: usize = 64 << 10;
 const LAST_READ: &str = "rescues.json";
 /// There while the folder is known to have no rescue, for a daemon that starts on a dead disk.
 const HAS_NONE: &str = "no-rescues.json";
@@ -61,7 +60,7 @@ impl SnapshotStore {
     async fn record_of(&self, guest: GuestId) -> Result<Record> {
         let name = record_name(guest);
         let read = async {
-            let bytes = unless_absent(self.disk.read(&name, 0, MAX_RECORD_BYTES).await)?;
+            let bytes = unless_absent(self.disk.read(&name, 0, usize::MAX).await)?;
             let record = bytes.map_or(Ok(Record::default()), |it| serde_json::from_slice(&it));
             record.map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))
         };

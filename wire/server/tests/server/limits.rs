@@ -54,7 +54,7 @@ async fn a_client_that_sends_all_of_a_refused_body_first_still_reads_why() {
     let rig = Rig::start().await;
     let head = rig.head("POST /v1/guests", 16 << 20).replace("close", "keep-alive");
     let reply = rig.send(&(head + &" ".repeat(16 << 20))).await;
-    reply.assert_problem(413, "invalid", "16KiB");
+    reply.assert_problem(413, "invalid", "192KiB");
     assert!(reply.head.contains("connection: close"), "{}", reply.head);
 }
 

@@ -35,7 +35,8 @@ pub struct Restore {
     /// Which one [default: the latest]
     #[arg(long, value_name = "ID")]
     backup: Option<String>,
-    /// Makes a second VM, without the first's MAC addresses, UUID and serial log [default: its own]
+    /// Makes a second VM, without the first's MAC addresses, ports, hook data, UUID and serial log
+    /// [default: its own]
     #[arg(long)]
     name: Option<String>,
     /// A folder on the host for all its disks, which are local if it is relative [default: where
@@ -70,7 +71,7 @@ impl Restore {
             }),
             ..NewGuest::new(name, backup.vcpus, Size(backup.memory_bytes))
         })?;
-        new.check()?;
+        new.check().and(vm.check_size())?;
         check_can_create(client, name, host, &vm, backup.memory_bytes).await?;
         let images = folder.chain(backup).and_then(|chain| folder.open_verified(&chain));
         let images = images.with_context(|| format!("{} cannot be restored", backup.id))?;
@@ -89,7 +90,9 @@ impl Restore {
         let mut vm = Vm { disk_set: None, device_ids: None, edition: 0, ..backup.vm.clone() };
         if name != backup.guest {
             (vm.uuid, vm.serial_log) = (None, None);
-            vm.nics.iter_mut().for_each(|nic| (nic.mac, nic.port) = (None, None));
+            for nic in &mut vm.nics {
+                (nic.mac, nic.port, nic.hook_data) = Default::default();
+            }
         }
         for (disk, saved) in vm.disks.iter_mut().chain(&mut vm.nvram).zip(&backup.disks) {
             let own = Path::new(&disk.path).parent().filter(|_| !is_device(&disk.path));
@@ -115,10 +118,13 @@ impl Restore {
         // A card that had no filter would get a new card's.
         vm.nics.iter_mut().for_each(|nic| _ = nic.mac_filter.get_or_insert(false));
         let Some(keys) = &self.vm else { return Ok(vm) };
-        if keys.contains_key("disks") || keys.contains_key("nvram") {
+        let new = vm.with_keys(keys)?;
+        // Each gets the image at its place in the backup.
+        let file = |disk: &VmDisk| VmDisk { serial: None, device: None, ..disk.clone() };
+        if !new.drives().map(file).eq(vm.drives().map(file)) {
             bail!(Problem::invalid("the disks are the backup's; place them with --disks-in"));
         }
-        Ok(vm.changed(keys)?)
+        Ok(new)
     }
 }
 
@@ -196,4 +202,51 @@ async fn upload(client: &Client, host: &str, path: &str, image: Chain) -> Result
     flattening.await??;
     ensure!(is_stored, "the host lacks a part of it");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+    use serde_json::json;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        restore: Restore,
+    }
+
+    fn restored(name: &str, keys: serde_json::Value) -> Result<Vm> {
+        let disk = |name| json!({"name": name, "size_bytes": 0, "file_bytes": 0});
+        let card = json!({"network": "cloud", "port": "p", "hook_data": ["ip=10.0.0.5"]});
+        let backup = json!({
+            "id": "b", "guest": "g", "guest_id": "1", "host": "a", "state": "ended", "taken_at": 0,
+            "hold_ms": 0, "frozen": false, "vcpus": 1, "memory_bytes": 0,
+            "vm": {"disks": [{"path": "/logs"}, {"path": "/db"}], "nics": [card]},
+            "disks": [disk("disk0"), disk("disk1")],
+        });
+        let line = Line::parse_from(["restore", "folder", "--host=a", &format!("--vm={keys}")]);
+        line.restore.definition(&serde_json::from_value(backup).unwrap(), name)
+    }
+
+    #[test]
+    fn no_disk_gets_the_image_of_another() {
+        let first = restored("g", json!({})).unwrap().disks.remove(0).path;
+        for edits in [json!({"remove": [first]}), json!({"add": [{"path": "/more"}]})] {
+            let refusal = restored("g", json!({"disk_edits": edits})).unwrap_err();
+            assert!(refusal.to_string().contains("the disks are the backup's"), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn a_hooks_card_can_be_left_out() {
+        assert!(restored("g", json!({"nics": []})).unwrap().nics.is_empty());
+    }
+
+    #[test]
+    fn a_second_vm_does_not_claim_the_firsts_address() {
+        let data = |name| restored(name, json!({})).unwrap().nics.remove(0).hook_data;
+        assert_eq!((data("g").len(), data("copy").len()), (1, 0));
+    }
 }

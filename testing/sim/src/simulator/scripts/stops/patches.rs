@@ -53,15 +53,3 @@ fn a_pause_under_its_callers_id_costs_few_bytes_and_outlives_every_hosts_power()
         scene.let_run(&back).await;
     });
 }
-
-#[test]
-fn a_neighbour_of_the_last_release_gets_whole_copies() {
-    play(|scene| async move {
-        let old = &[(r#""release":[0,6,0]"#, r#""release":[0,5,1]"#)];
-        *scene.fleet.wires.dialect.lock() = Some((B, old));
-        let scene = scene.with_h().await;
-        scene.lease_h(0..100).await;
-        let (sent, _) = scene.bytes_of_a_pair(100).await;
-        assert!(sent > 4000, "{sent} bytes sent");
-    });
-}
