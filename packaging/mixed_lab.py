@@ -26,10 +26,6 @@ class Failure(Exception):
     """A check that failed."""
 
 
-class KnownIssue(Exception):
-    """A check that failed as the known issues say."""
-
-
 def require(is_true: object, what: str) -> None:
     if not is_true:
         raise Failure(what)
@@ -226,8 +222,5 @@ def report(title: str, check: Callable[[], str]) -> bool:
     except Failure as failure:
         print(f"FAILED {title}: {failure}", flush=True)
         return False
-    except KnownIssue as issue:
-        print(f"known  {title}: {issue}", flush=True)
-        return True
     print(f"ok     {title}: {result}", flush=True)
     return True
