@@ -17,7 +17,10 @@ impl Controller {
         let ledger = self.store.condition();
         let view = self.store.view();
         let (tally, guests) = (view.tally, view.names.len());
-        let guests_lost = view.losses.guests().filter(|id| view.is_lost(&view.guests[id])).count();
+        let lost = view.losses.guests().map(|id| &view.guests[&id]).filter(|it| view.is_lost(it));
+        // As in the log, a VM that is off for its host's patch is lost only if it does not come back.
+        let guests_lost =
+            lost.filter(|it| !(it.is_loss_untold && view.is_off_for_reboot(it))).count();
         let controllers = view.members.len();
         let controllers_aside = view.members.values().filter(|member| member.is_aside).count();
         let (drains_blocked, rollouts_stuck) = self.count_stuck(&view);

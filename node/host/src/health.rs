@@ -12,7 +12,7 @@ use stillpoint_protocol::{HostFacts, spawn};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use crate::{Host, VmPlatform};
+use crate::{Host, LocalFolder, VmPlatform};
 
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// A damaged file is replaced at once. Its problem stays for so long, so that the log has it, and a
@@ -119,6 +119,12 @@ impl Ailment {
     }
 }
 
+async fn try_a_write(folder: &dyn LocalFolder) -> std::io::Result<()> {
+    const TRIAL: &str = ".stillpoint-trial";
+    folder.write(TRIAL, Vec::new()).await?;
+    folder.remove(TRIAL).await
+}
+
 /// With the first cause of each, since every change is a write to the ledger.
 pub type Ailments = BTreeMap<Ailment, String>;
 
@@ -152,11 +158,27 @@ impl Host {
     }
 
     /// Looks at what shows only when it is used, since a patch may have broken it under this daemon.
-    pub(crate) async fn try_machine(&self) {
-        let Some(platform) = &self.config.platform else { return };
-        platform.try_qemu().await;
-        drop(self.try_a_start(platform).await);
-        self.beat_now.notify_one();
+    pub(crate) async fn examine_machine(&self) -> HostFacts {
+        if let Some(platform) = &self.config.platform {
+            platform.try_qemu().await;
+            drop(self.try_a_start(platform).await);
+        }
+        let unwritable = match &self.config.local_folder {
+            Some(folder) => try_a_write(&**folder).await.err(),
+            None => None,
+        };
+        let unheard = self.beat_once().await.err();
+        let mut facts = self.facts();
+        facts.problems.extend(unwritable.filter(|_| !self.has(Ailment::LocalFolder)).map(
+            |cause| {
+                let detail = format!("its local folder cannot be written: {cause}");
+                HostProblem::new(Ailment::LocalFolder.code(), detail)
+            },
+        ));
+        facts
+            .problems
+            .extend(unheard.map(|_| HostProblem::new("no_controller", "it reaches no controller")));
+        facts
     }
 
     /// The controllers hear of a problem only with the next heartbeat.

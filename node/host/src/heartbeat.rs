@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::OldestHold;
-use stillpoint_protocol::{Heartbeat, Inventory, Role, digest};
+use stillpoint_protocol::{Heartbeat, Inventory, Pulse, Role, digest};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
@@ -56,6 +56,11 @@ impl Host {
                 late_beat.notify_one();
             }
         }
+    }
+
+    /// Out of turn, for a caller that must know whether a controller hears this host now.
+    pub(crate) async fn beat_once(&self) -> stillpoint_api::Result<Pulse> {
+        self.uplink.heartbeat(&self.heartbeat(self.boot), self.entropy.draw()).await.0
     }
 
     fn remember_controllers(&self, live: &[String]) {

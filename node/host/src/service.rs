@@ -567,8 +567,7 @@ impl HostService for Host {
     }
 
     async fn examine(&self, _: Context) -> Result<(u64, stillpoint_protocol::HostFacts)> {
-        self.try_machine().await;
-        Ok((self.boot, self.facts()))
+        Ok((self.boot, self.examine_machine().await))
     }
 
     async fn domains(

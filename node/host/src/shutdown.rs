@@ -3,14 +3,31 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use tracing::debug;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, warn};
 
 use crate::Host;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// A controller that does not answer must not keep a machine from its reboot.
+const LEAVE_WITHIN: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
 impl Host {
+    /// For a daemon whose machine shuts down. Unless the ledger knows that, and how its last moves
+    /// have ended, the silence that follows passes for a failure.
+    pub async fn take_leave(&self) {
+        let heard = async {
+            while !self.beat_once().await.is_ok_and(|pulse| pulse.may_go_down) {
+                sleep(ASK_EVERY).await;
+            }
+        };
+        if timeout(LEAVE_WITHIN, heard).await.is_err() {
+            warn!("no controller has confirmed that it knows of this shutdown");
+        }
+    }
+
     pub(crate) async fn follow_shutdowns(self: Arc<Self>) {
         let Some(platform) = &self.config.platform else { return };
         // A new daemon cannot tell whether the last one had the host drained.

@@ -2,6 +2,7 @@
 //! start it while its own entry says so, and starts it again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,8 +10,8 @@ use stillpoint_api::{BY_ITSELF, Code, Problem, Result};
 use stillpoint_handoff::GuestId;
 use stillpoint_machine::Status;
 use stillpoint_protocol::{StayOrder, StayReport, StayStage, StayTerms};
-use stillpoint_runstate::{Command, Epoch, Request, RunState, State};
-use tokio::time::Instant;
+use stillpoint_runstate::{Command, DOUBT_HOLDER, Epoch, Hold, HoldKind, Request, RunState, State};
+use tokio::time::{Instant, sleep};
 
 use crate::Host;
 use crate::notes::Notes;
@@ -18,6 +19,7 @@ use crate::registry::Registry;
 
 /// How long a guest has to obey its power button.
 const PATIENCE: Duration = Duration::from_secs(300);
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Stays {
@@ -52,6 +54,15 @@ fn rollouts_stamp(state: &State, known: Option<Epoch>) -> Option<Epoch> {
     state.shutdown.filter(|it| it.is_for_patch || Some(it.epoch) == known).map(|it| it.epoch)
 }
 
+fn why_not_running(hold: &Hold) -> String {
+    match hold.kind {
+        HoldKind::PowerOff | HoldKind::Panic => {
+            format!("it is off after {}; start it, or shut it down", hold.holder)
+        }
+        _ => format!("it is held by {}; resume it, or shut it down", hold.holder),
+    }
+}
+
 fn by_itself(id: String, command: Command) -> Request {
     Request { caller: Some(BY_ITSELF.into()), ..Request::new(id, command) }
 }
@@ -65,10 +76,29 @@ impl Host {
         let (mut registry, name) = (self.registry.lock(), &self.config.name);
         if registry.notes.locked_guests(name).contains(&guest) {
             let detail = format!("{name} is being patched, and the guest stays off until then");
-            return Err(Problem::new(Code::NotReady, detail));
+            // The guest keeps no receipt of this, so a repeat may succeed.
+            return Err(Problem { retryable: true, ..Problem::new(Code::NotReady, detail) });
+        }
+        if self.stays_through_shutdown(&registry, guest) {
+            let detail = format!("{name} is shutting down, and the guest is pinned to it");
+            return Err(Problem { retryable: true, ..Problem::new(Code::NotReady, detail) });
         }
         *registry.stays.starts.entry(guest).or_default() += 1;
         Ok(Some(Start(self, guest)))
+    }
+
+    /// Whether the machine's shutdown has begun, and its drain will leave the guest here.
+    fn stays_through_shutdown(&self, registry: &Registry, guest: GuestId) -> bool {
+        registry.notes.record.rules(guest).is_some_and(|rules| rules.pinned)
+            && self.config.platform.as_ref().is_some_and(|platform| platform.wants_drain())
+    }
+
+    /// The guests of these `notes` that no caller can start.
+    fn kept_off(&self, registry: &Registry, notes: &Notes) -> BTreeSet<GuestId> {
+        let mut guests = notes.locked_guests(&self.config.name);
+        let vms = registry.reports().filter(|it| it.guest.machine.is_some()).map(|it| it.guest.id);
+        guests.extend(vms.filter(|id| self.stays_through_shutdown(registry, *id)));
+        guests
     }
 
     /// `known` is the stamp of the rollout's shutdown, if the ledger has that.
@@ -87,6 +117,9 @@ impl Host {
             },
             StayOrder::Start => {
                 self.end_stay(guest, known, deadline).await?;
+                if known.is_some() {
+                    self.await_boot(guest, deadline).await?;
+                }
                 self.report_stay(guest, None, deadline).await
             }
         }
@@ -179,13 +212,29 @@ impl Host {
         }
     }
 
-    /// The locked guests that a reboot would find off and unheld, and bring back so.
+    /// A start is accepted before the boot, which may fail. Its owner's stops are no failure.
+    async fn await_boot(&self, guest: GuestId, deadline: Instant) -> Result<()> {
+        let give_up = Instant::now() + deadline.saturating_duration_since(Instant::now()) / 2;
+        loop {
+            let state = self.read_guest(guest, deadline).await?.state;
+            let is_trouble = |hold: &&Arc<Hold>| hold.kind.is_halt() || hold.holder == DOUBT_HOLDER;
+            let is_owners = state.shutdown.is_some() && !state.is_restarting();
+            match state.holds.iter().find(is_trouble) {
+                _ if is_owners => return Ok(()),
+                Some(hold) => return Err(Problem::new(Code::Failed, why_not_running(hold))),
+                None if !state.is_off() || state.is_held() || state.is_at_rest() => return Ok(()),
+                None if Instant::now() < give_up => sleep(LOOK_EVERY).await,
+                None => return Err(Problem::new(Code::NotReady, "it has not booted yet")),
+            }
+        }
+    }
+
+    /// The locked or pinned guests that a reboot would find off and unheld, and bring back so.
     pub(crate) async fn staying_guests(&self, deadline: Instant) -> BTreeSet<GuestId> {
-        let name = &self.config.name;
         let mut locked = {
             let registry = self.registry.lock();
-            let stored = registry.stored_notes.locked_guests(name);
-            let mut locked = &registry.notes.locked_guests(name) & &stored;
+            let stored = self.kept_off(&registry, &registry.stored_notes);
+            let mut locked = &self.kept_off(&registry, &registry.notes) & &stored;
             locked.retain(|guest| {
                 !registry.stays.starts.contains_key(guest) && registry.copies_of(*guest).len() == 1
             });
@@ -210,7 +259,7 @@ impl Host {
     ) -> BTreeSet<GuestId> {
         let mut staying = off.or_else(|| registry.stays.told.clone()).unwrap_or_default();
         if !staying.is_empty() {
-            staying = &staying & &registry.notes.locked_guests(&self.config.name);
+            staying = &staying & &self.kept_off(registry, &registry.notes);
         }
         if registry.stays.told.as_ref() != Some(&staying) {
             self.config.platform.iter().for_each(|platform| platform.note_staying(&staying));

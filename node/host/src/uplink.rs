@@ -277,6 +277,7 @@ mod tests {
                 may_have_strays: false,
                 neighbours: Vec::new(),
                 sought: Vec::new(),
+                may_go_down: false,
             };
             Ok(serde_json::to_vec(&Ok::<_, Problem>(pulse)).unwrap().into())
         }

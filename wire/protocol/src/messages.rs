@@ -206,6 +206,9 @@ pub struct Pulse {
     /// The addresses at which the host should knock, since their machines' power may be cut.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sought: Vec<String>,
+    /// The ledger knows that its machine shuts down, and awaits no more news of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_go_down: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -226,8 +226,12 @@ impl Daemon {
         stillpoint_synthetic::drop_startup_pages();
         let runtime = tokio::runtime::Handle::current();
         tokio::select! {
-            served = node.serve(host, None, api, &runtime) => served,
-            Err(refusal) = folder.late_claim => Err(refusal),
+            served = node.serve(host.clone(), None, api, &runtime) => served?,
+            Err(refusal) = folder.late_claim => return Err(refusal),
         }
+        if super::machine::has_shutdown_begun() {
+            host.take_leave().await;
+        }
+        Ok(())
     }
 }

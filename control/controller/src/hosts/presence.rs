@@ -9,7 +9,7 @@ use stillpoint_protocol::record::Digests;
 use stillpoint_protocol::{Heartbeat, HostFacts, Pulse};
 use stillpoint_state::hosts::{heartbeat_interval, holder};
 use stillpoint_state::records::{GuestRecord, Life};
-use stillpoint_state::view::View;
+use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
 use super::confirm::LastWord;
@@ -21,6 +21,12 @@ use crate::guests::rescues;
 /// shorter lapse would make the others stale too.
 fn handover_time(view: &View) -> Duration {
     Duration::from_micros(500) * view.tally.hosts as u32
+}
+
+/// Whether it shuts down, and no drain has yet to find it empty.
+fn has_no_more_to_tell(host: &HostEntry) -> bool {
+    host.is_going_down()
+        && (host.drain().is_none() || !host.is_vacant() || host.intent.was_cleared())
 }
 
 /// What this controller has heard from one host.
@@ -162,6 +168,7 @@ impl Controller {
             may_have_strays,
             neighbours: view.neighbours(name),
             sought: self.sought_addresses(),
+            may_go_down: is_filed && agrees && !is_busy && host.is_some_and(has_no_more_to_tell),
         }
     }
 }

@@ -117,6 +117,7 @@ impl Controller {
             news.as_mut().enable();
             self.await_first_answers().await;
             check_turns_known(self.rollout_named(&self.store.view(), id)?)?;
+            self.note_attendance(self.rollout_named(&self.store.view(), id)?);
             let report = async {
                 let view = self.store.view();
                 Ok(self.describe_rollout(self.rollout_named(&view, id)?, changed_since.as_deref()))

@@ -8,7 +8,7 @@ use stillpoint_ledger::Member;
 use stillpoint_planning::{self as planning, Turn};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::records::DrainId;
-use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::gate::Gate;
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::view::HostEntry;
 use tokio::time::Instant;
@@ -231,10 +231,10 @@ impl Controller {
             let view = self.store.view();
             let rollout = Standing { view: &view, id, order, terms };
             let mut reply = describe(rollout, self.wall_ms());
-            let (limits, domains) = (Limits::of(rollout), rollout.domains_at_rest());
+            let (gate, domains) = (Gate::of(rollout), rollout.domains_at_rest());
             for host in rollout.hosts().filter(|it| rollout.state_of(it) == TurnState::Waiting) {
-                let own = rollout.blocker(host).or_else(|| limits.blocker(&domains, host));
-                let own = own.or_else(|| majority::blocker(&view, host, members));
+                let own =
+                    gate.before_turn(host).or_else(|| majority::blocker(&view, host, members));
                 let blockers = own.map_or_else(
                     || stuck::of_host(&view, host, Instant::now()),
                     |blocker| vec![blocker],

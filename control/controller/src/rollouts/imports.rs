@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -11,9 +12,13 @@ use stillpoint_api::Blocker;
 use stillpoint_protocol::spawn;
 use stillpoint_state::records::DrainId;
 use stillpoint_state::rollouts::standing::Standing;
+use tokio::time::Instant;
 
 use super::choice::Question;
 use crate::Controller;
+
+/// For so long, a check that a host has passed lets it begin to give its domains.
+const GOOD_FOR: Duration = Duration::from_secs(60);
 
 /// How many domains the host had, or why it keeps some.
 type Job = Shared<BoxFuture<'static, Result<usize, Vec<Blocker>>>>;
@@ -26,6 +31,10 @@ pub struct Imports {
     giving: Arc<Mutex<BTreeSet<String>>>,
     /// The last choice was among those alone.
     were_all: bool,
+    /// When each host passed a check that was asked only for its domains' sake.
+    vetted: BTreeMap<String, Instant>,
+    /// Those of the last choice that are to get such a check.
+    unvetted: BTreeSet<String>,
 }
 
 impl Imports {
@@ -36,7 +45,17 @@ impl Imports {
         question.waiting.retain(|host| !self.were_all || self.jobs.contains_key(host));
     }
 
-    /// Leaves in `chosen` the hosts that have no domains. Returns why others keep theirs.
+    pub fn note_check(&mut self, host: &str, has_passed: bool) {
+        self.vetted.retain(|name, at| name != host && at.elapsed() < GOOD_FOR);
+        self.vetted.extend(has_passed.then(|| (host.into(), Instant::now())));
+    }
+
+    /// Whether its next turn only asks its check. A host that is cordoned can take no domain.
+    pub fn is_unvetted(&self, host: &str) -> bool {
+        self.unvetted.contains(host)
+    }
+
+    /// Leaves in `chosen` the hosts that have no domains, or are unvetted. Returns why others keep theirs.
     pub fn sift(
         &mut self,
         controller: &Controller,
@@ -47,6 +66,13 @@ impl Imports {
         let (mut refused, mut clear) = (BTreeMap::new(), Vec::new());
         let terms = controller.store.view().drains.get(&id).and_then(|it| it.import.clone());
         let Some(terms) = terms else { return refused };
+        let checks = Standing::of(&controller.store.view(), id).is_some_and(|it| it.terms.checks);
+        let is_vetted = |host: &String| {
+            self.jobs.contains_key(host)
+                || self.vetted.get(host).is_some_and(|at| at.elapsed() < GOOD_FOR)
+        };
+        self.unvetted = chosen.iter().filter(|it| checks && !is_vetted(it)).cloned().collect();
+        clear.extend(self.unvetted.iter().cloned());
         let start = |host: &String| -> Job {
             let (this, host, terms) = (controller.shared(), host.clone(), terms.clone());
             let giving = self.giving.clone();

@@ -117,7 +117,10 @@ pub fn resume(terms: &mut Rollout, resume: &ResumeRollout, wall_ms: u64) -> Resu
             *soak = Soak { length: length.0, is_over: true, ..Soak::default() }
         }
         (Some(soak), length) => {
-            (soak.length, soak.trouble) = (length.map_or(soak.length, |it| it.0), None)
+            soak.length = length.map_or(soak.length, |it| it.0);
+            if soak.trouble.take().is_some() {
+                soak.watched.clear();
+            }
         }
         (None, Some(length)) if !length.0.is_zero() => {
             return Err(Problem::invalid("the rollout has no soak that is still to end"));

@@ -16,6 +16,6 @@ mod patching;
 pub mod report;
 mod soak;
 pub mod stays;
-mod steering;
+pub mod steering;
 pub mod tend;
 pub mod turns;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stillpoint_api::Rollout;
 use stillpoint_handoff::GuestId;
+use stillpoint_state::rollouts::gate::Gate;
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::view::{HostEntry, View};
 
@@ -38,7 +39,8 @@ pub fn due(rollout: Standing, may_go: impl Fn(&HostEntry) -> bool) -> Vec<GuestI
         None => FIRST_WAVES,
     };
     let hosts = usize::try_from(waves * u128::from(rollout.limit(count))).unwrap_or(usize::MAX);
-    let next = rollout.queue().filter(|host| may_go(host) && rollout.may_start(host));
+    let gate = Gate::of(rollout);
+    let next = rollout.queue().filter(|host| may_go(host) && gate.before_turn(host).is_none());
     next.take(hosts).flat_map(|host| guests_of(rollout.view, host)).collect()
 }
 

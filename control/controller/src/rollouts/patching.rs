@@ -59,6 +59,9 @@ pub fn begin(
         }
         (TurnState::Patching, _) => return refuse(Code::AlreadyExists, "has been handed out"),
         (TurnState::Done, _) => return refuse(Code::TooLate, "is done"),
+        (_, Some(turn)) if state != TurnState::Failed && turn.requests.contains(&claim) => {
+            return refuse(Code::TooLate, "has been told to try again since that request");
+        }
         (TurnState::Failed, _) => return refuse(Code::TooLate, "has failed"),
         _ if rollout.order.ended.is_some() => {
             return refuse(Code::TooLate, "has no turn, since the rollout was cancelled");
@@ -294,10 +297,19 @@ impl Controller {
         let answered = if said.ok { self.call_daemon(name, QUICK_TRIAL).await } else { None };
         let written = self.transact_for_client(|edit| {
             let (rollout, host) = self.turn_named(edit.view, id, name)?;
-            if let Some(request) = &said.request_id {
-                bind_terms(edit, &format!("finish/{}/{name}/{request}", rollout.id), &said.ok)?;
+            let Some(request) = &said.request_id else {
+                return finish(edit, rollout, host, &said, answered.as_ref(), self.wall_ms());
+            };
+            let subject = format!("finish/{}/{name}/{request}", rollout.id);
+            bind_terms(edit, &subject, &said.ok)?;
+            let request = hash(&subject);
+            let is_repeat = edit.view.receipts.get(request).is_some()
+                || host.intent.turn(rollout.id).is_some_and(|it| it.requests.contains(&request));
+            if !is_repeat {
+                finish(edit, rollout, host, &said, answered.as_ref(), self.wall_ms())?;
+                turns::note_request(edit, rollout.id, host, request, self.wall_ms());
             }
-            finish(edit, rollout, host, &said, answered.as_ref(), self.wall_ms())
+            Ok(())
         });
         written.await?;
         tracing::info!(rollout = id, host = name, ok = said.ok, "the patch has ended");

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use stillpoint_api::{Blocker, Result, Rollout, RolloutHost, RolloutState, Soak, TurnState};
 use stillpoint_state::carried::Subject;
 use stillpoint_state::drains::record::Ending;
-use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::gate::Gate;
 use stillpoint_state::rollouts::record::{Check, Obstacles, Stage, Stop, Turn};
 use stillpoint_state::rollouts::standing::{Count, Standing, turn_in};
 use stillpoint_state::view::{HostEntry, View};
 
-use super::soak;
+use super::{soak, stays};
 use crate::drains::losses::{doubts, losses};
 use crate::drains::report::{add_blockers, describe_losses};
 use crate::drains::survey::digest;
@@ -65,7 +65,7 @@ pub fn describe_host(rollout: Standing, count: Count, host: &HostEntry) -> Rollo
         }
         (TurnState::Failed, None) if skipped => Some("it was not patched"),
         (TurnState::Waiting, _) if rollout.awaits_retry(host) => Some("it is to be tried again"),
-        (TurnState::Emptying, _) if !rollout.may_patch(host) => {
+        (TurnState::Emptying, _) if !rollout.may_patch(host) && rollout.terms.awaits_soak() => {
             Some("it gives the canaries guests")
         }
         (TurnState::Failed, _) => turn.and_then(|it| it.failure.as_deref()).or(Some(CORDON_ENDED)),
@@ -137,14 +137,17 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     let (mut can_advance, mut blockers) =
         (count.patching > 0 || awaits_turns, doubts(view, id, order));
     for (host, stay) in view.ending_stays(id) {
-        can_advance |= stay.obstacle.is_none();
-        blockers.extend(view.blocker_of_stay(host, stay));
+        let blocker = view.blocker_of_start(host, stay);
+        can_advance |= blocker.is_none();
+        blockers.extend(blocker);
     }
-    let limits = Limits::of(rollout);
-    let lasting = limits.lasting();
+    let gate = Gate::of(rollout);
+    let unattended = view.obstacles.get(&id).map_or(&[][..], |it| &it.unattended);
     let has_turn = |it: &&HostEntry| it.intent.is_emptying_for(id) || it.intent.is_checking_for(id);
     for host in rollout.active().filter(has_turn) {
-        let other = limits.blocker(&lasting, host).or(view.blocker_of_failed_stay(host, id));
+        let is_unattended = unattended.binary_search(&host.name).is_ok();
+        let other = stays::lack_of_a_runner(view, host).filter(|_| is_unattended);
+        let other = gate.before_patch(host).or(other);
         let awaits_check = host.intent.is_checking_for(id) && host.is_up();
         can_advance |=
             (awaits_check || !add_blockers(view, host, &mut blockers)) && other.is_none();
@@ -153,16 +156,21 @@ fn blockers(rollout: Standing, count: Count) -> (bool, Vec<Blocker>) {
     let is_current = |it: &&Obstacles| it.stuck_with_down.is_none_or(|down| down == count.down());
     let obstacles = view.obstacles.get(&id).filter(is_current);
     let still_waits = |it: &&Blocker| view.host_is(&it.host, |host| host.is_waiting());
-    blockers.extend(obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits).cloned());
+    let recorded = obstacles.iter().flat_map(|it| &it.blockers).filter(still_waits);
+    blockers.extend(Vec::from_iter(recorded.filter(|it| !blockers.contains(it)).cloned()));
+    let is_stuck = obstacles.is_some_and(|it| it.is_stuck);
     if rollout.is_soaking(count) {
         let unwatched = soak::blockers(rollout, count);
         // With no host left to wait for it, no soak runs.
-        can_advance |= unwatched.is_empty() && count.emptying == 0 && count.waiting > 0;
+        let may_run =
+            unwatched.is_empty() && count.emptying + count.starting == 0 && count.waiting > 0;
+        let runs = rollout.terms.soak.as_ref().is_some_and(|soak| soak.until_ms.is_some());
+        can_advance |= may_run && (runs || !is_stuck);
         blockers.extend(unwatched);
         return (can_advance, blockers);
     }
     can_advance |= rollout.retries_due(count).next().is_some();
-    can_advance |= rollout.vacancies(count) > 0 && obstacles.is_none_or(|it| !it.is_stuck);
+    can_advance |= rollout.vacancies(count) > 0 && !is_stuck;
     (can_advance, blockers)
 }
 
@@ -224,7 +232,12 @@ pub fn describe_since(rollout: Standing, cursor: Option<&str>, wall_ms: u64) -> 
     let count = rollout.count();
     let ending = ending(rollout, count);
     let (can_advance, blockers) = match ending {
-        Some(_) => (false, doubts(view, id, order)),
+        // A cancel or a repair starts guests after the end.
+        Some(_) => {
+            let starts =
+                view.ending_stays(id).filter_map(|(host, it)| view.blocker_of_start(host, it));
+            (false, starts.chain(doubts(view, id, order)).collect())
+        }
         None => blockers(rollout, count),
     };
     let (state, detail) = match (ending, rollout.stop(count, wall_ms)) {

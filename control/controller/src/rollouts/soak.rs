@@ -2,11 +2,13 @@
 //!
 //! A canary comes back empty. So a few further hosts are emptied onto it, and then wait again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use stillpoint_api::Blocker;
 use stillpoint_handoff::GuestId;
-use stillpoint_state::rollouts::record::{Rollout, Stage, Stop};
+use stillpoint_state::drains::losses::losses;
+use stillpoint_state::drains::record::Loss;
+use stillpoint_state::rollouts::record::{Rollout, Stage, Stop, Watch};
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::view::HostEntry;
 use tokio::time::Instant;
@@ -14,11 +16,10 @@ use tokio::time::Instant;
 /// For each canary: the hosts that are emptied before it is taken that no guest will go there.
 const DONORS: usize = 3;
 
-/// What the chore remembers. If that is lost, the soak begins anew, since nobody was looking.
+/// What the chore remembers. If that is lost, the soak's time begins anew, since nobody was looking.
 #[derive(Default)]
 pub struct Soaking {
-    /// Each canary's boots and lost guests, when it was first seen.
-    first: BTreeMap<String, ([u64; 2], BTreeSet<GuestId>)>,
+    canaries: usize,
     /// The canaries that have had guests.
     loaded: BTreeSet<String>,
     donors: BTreeSet<String>,
@@ -37,13 +38,42 @@ pub fn blockers(rollout: Standing, count: Count) -> Vec<Blocker> {
     canaries.filter(|host| !host.is_usable()).map(blocker).collect()
 }
 
-/// Of its machine, and of its daemon.
 fn boots(host: &HostEntry) -> [u64; 2] {
     host.record.as_ref().map_or([0; 2], |record| [record.facts.machine.boot, record.boot])
 }
 
 fn can_give(rollout: Standing, host: &HostEntry) -> bool {
-    host.guests.iter().any(|(_, id)| !rollout.view.rules.of(*id).may_stay())
+    running(rollout, host).any(|id| !rollout.view.rules.of(id).may_stay())
+}
+
+fn running(rollout: Standing, host: &HostEntry) -> impl Iterator<Item = GuestId> {
+    let guests = host.guests.iter().map(|(_, id)| *id);
+    guests.filter(move |id| !rollout.view.is_stopped(&rollout.view.guests[id]))
+}
+
+/// The rollout's `losses` have the guests that were restarted before anybody looked.
+fn watch(rollout: Standing, host: &HostEntry, losses: &[Loss]) -> Watch {
+    let earlier = losses.iter().filter(|loss| loss.host == host.name).map(|loss| (loss.id, None));
+    let lost = host.lost.iter().map(|id| (*id, Some(rollout.view.guests[id].generation)));
+    Watch { boots: boots(host), lost: earlier.chain(lost).collect() }
+}
+
+fn trouble(rollout: Standing, host: &HostEntry, first: &Watch, now: &Watch) -> Option<String> {
+    let is_new = |(id, generation): &(&GuestId, &Option<u64>)| {
+        first.lost.get(id).is_none_or(|known| generation.is_some() && known != *generation)
+    };
+    let baseline = host.intent.turn(rollout.id).and_then(|turn| turn.baseline.as_ref());
+    let what = match now.lost.iter().find(is_new) {
+        _ if host.is_fenced() => "it was fenced".into(),
+        _ if now.boots[0] != first.boots[0] => "it has rebooted".into(),
+        _ if now.boots != first.boots => "its daemon has restarted".into(),
+        Some((id, _)) => {
+            let name = rollout.view.guests.get(id).map(|guest| guest.facts.name.clone());
+            format!("it has lost the guest {}", name.unwrap_or(id.to_string()))
+        }
+        None => baseline?.shortfall(&host.record.as_ref()?.facts)?,
+    };
+    Some(format!("the canary {} has failed its soak: {what}", host.name))
 }
 
 impl Soaking {
@@ -58,7 +88,7 @@ impl Soaking {
     }
 
     fn may_find_donors(&self) -> bool {
-        !self.lacks_donors && self.donors.len() < DONORS * self.first.len()
+        !self.lacks_donors && self.donors.len() < DONORS * self.canaries
     }
 
     /// After a choice of donors. One that its check has refused `may_pass` later.
@@ -73,22 +103,6 @@ impl Soaking {
             && (soak.idle.is_empty() || !can_give(rollout, host))
     }
 
-    fn trouble(&mut self, rollout: Standing, host: &HostEntry) -> Option<String> {
-        let (view, name) = (rollout.view, &host.name);
-        let first = || (boots(host), host.lost.clone());
-        let (first_boots, lost) = self.first.entry(name.clone()).or_insert_with(first);
-        let lost = host.lost.difference(lost).map(|id| &view.guests[id]).next();
-        let baseline = host.intent.turn(rollout.id).and_then(|turn| turn.baseline.as_ref());
-        let what = match lost {
-            _ if host.is_fenced() => "it was fenced".into(),
-            _ if boots(host)[0] != first_boots[0] => "it has rebooted".into(),
-            _ if boots(host) != *first_boots => "its daemon has restarted".into(),
-            Some(guest) => format!("it has lost the guest {}", guest.facts.name),
-            None => baseline?.shortfall(&host.record.as_ref()?.facts)?,
-        };
-        Some(format!("the canary {name} has failed its soak: {what}"))
-    }
-
     /// Writes into `terms` how the soak stands.
     pub fn review(&mut self, rollout: Standing, count: Count, terms: &mut Rollout, wall_ms: u64) {
         let is_on = rollout.is_soaking(count) && rollout.terms.soak_trouble().is_none();
@@ -98,15 +112,22 @@ impl Soaking {
         };
         let canaries = Vec::from_iter(rollout.healthy_canaries());
         let has_more = count.waiting + count.emptying + count.patching > 0;
+        let losses = losses(rollout.view, rollout.id, rollout.order);
+        let judge = |host: &&HostEntry| {
+            let now = watch(rollout, host, &losses);
+            let first = soak.watched.entry(host.name.clone()).or_insert_with(|| now.clone());
+            trouble(rollout, host, first, &now)
+        };
+        self.canaries = canaries.len();
         soak.trouble = match canaries.is_empty() {
             true => Some("its canaries were retired before they had soaked".into()),
-            false => canaries.iter().find_map(|host| self.trouble(rollout, host)),
+            false => canaries.iter().filter(|host| host.record.is_some()).find_map(judge),
         };
         if soak.trouble.is_some() {
             (terms.stop, soak.until_ms) = (Some(Stop::CanariesFailed), None);
             return;
         }
-        for host in canaries.iter().filter(|host| !host.guests.is_empty()) {
+        for host in canaries.iter().filter(|host| running(rollout, host).next().is_some()) {
             self.since.take_if(|_| !self.loaded.contains(&host.name));
             self.loaded.insert(host.name.clone());
         }
@@ -123,6 +144,7 @@ impl Soaking {
             !soak.idle.is_empty() && self.may_find_donors() && rollout.vacancies(count) > 0;
         if may_get_guests
             || !has_more
+            || count.starting > 0
             || rollout.active().any(is_out)
             || canaries.iter().any(|host| !host.is_usable())
         {
@@ -132,6 +154,7 @@ impl Soaking {
         let (since, since_ms) = *self.since.get_or_insert((Instant::now(), wall_ms));
         soak.is_over = since.elapsed() >= soak.length;
         soak.idle.retain(|_| !soak.is_over);
+        soak.watched.retain(|_, _| !soak.is_over);
         let length_ms = u64::try_from(soak.length.as_millis()).unwrap_or(u64::MAX);
         soak.until_ms = (!soak.is_over).then_some(since_ms.saturating_add(length_ms));
     }

@@ -15,19 +15,21 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{BY_ITSELF, Blocker, Code, LogEvent, Result};
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{COMMAND_BUDGET, StayOrder, StayReport, StayStage};
+use stillpoint_protocol::{COMMAND_BUDGET, StayOrder, StayReport, StayStage, spawn};
 use stillpoint_state::alarm::Alarm;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::guests::graves::started_successor;
 use stillpoint_state::hosts::intent;
-use stillpoint_state::key::Key;
+use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::{DrainId, Life, Stamp};
+use stillpoint_state::rollouts::gate::Gate;
 use stillpoint_state::rollouts::standing::Standing;
 use stillpoint_state::rollouts::stays::{MAX_STAYS, Stay, merge};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
 use tokio::time::Instant;
 
+use super::turns;
 use crate::Controller;
 use crate::hosts::majority;
 
@@ -42,6 +44,7 @@ const MAX_TRIES: u8 = 3;
 /// with the power button.
 const BRIEF_HOLD: Duration = Duration::from_millis(500);
 const BRIEF_FAILURE: Duration = Duration::from_secs(10);
+const LONGEST_BOOT: Duration = Duration::from_secs(90);
 const LONGEST_STOP: Duration = Duration::from_secs(360);
 
 const IGNORED: &str = "it has not obeyed its power button";
@@ -95,7 +98,8 @@ fn bar(earlier: Option<&Stay>, report: &StayReport) -> Option<String> {
     }
 }
 
-fn waiting_rollout(view: &View, host: &HostEntry) -> Option<DrainId> {
+/// The rollout that has nothing left to do on the host but to shut its guests down.
+fn due_rollout<'v>(view: &'v View, host: &HostEntry) -> Option<Standing<'v>> {
     let rollout =
         Standing::of(view, host.drain()?).filter(|it| it.is_open() && it.may_patch(host))?;
     let is_due = host.is_usable()
@@ -103,7 +107,50 @@ fn waiting_rollout(view: &View, host: &HostEntry) -> Option<DrainId> {
         && !host.guests.is_empty()
         && view.has_only_staying_guests(host)
         && host.guests.iter().all(|(_, id)| !view.awaits_notice(host, *id));
-    is_due.then_some(rollout.id)
+    is_due.then_some(rollout)
+}
+
+/// The same, if the host could then be handed out.
+fn clear_rollout(view: &View, host: &HostEntry) -> Option<DrainId> {
+    let rollout = due_rollout(view, host)?;
+    Gate::of(rollout).before_patch(host).is_none().then_some(rollout.id)
+}
+
+fn is_attended(view: &View, host: &HostEntry, id: DrainId) -> bool {
+    // A controller of 0.6.0 notes no reader.
+    !view.has_newest_format()
+        || host.intent.turn(id).is_some_and(|turn| turn.is_attended)
+        || host.intent.stays.iter().any(|it| it.rollout == id && it.stage <= StayStage::Locked)
+}
+
+fn waiting_rollout(view: &View, host: &HostEntry) -> Option<DrainId> {
+    clear_rollout(view, host).filter(|id| is_attended(view, host, *id))
+}
+
+/// No guest is shut down for a patch that nobody is there to run.
+pub(super) fn lack_of_a_runner(view: &View, host: &HostEntry) -> Option<Blocker> {
+    let id = clear_rollout(view, host).filter(|id| !is_attended(view, host, *id))?;
+    let reason = format!(
+        "its pinned guests are shut down only for a runner; see `stillpoint rollout run {id}`"
+    );
+    Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
+}
+
+/// Why a guest that runs must go on doing so.
+fn need_to_run(
+    view: &View,
+    host: &HostEntry,
+    guest: GuestId,
+    report: &StayReport,
+) -> Option<String> {
+    if *report != StayReport::Running {
+        return None;
+    }
+    let neighbours = view.neighbours(&host.name);
+    let is_alone = view.tally.silent > 0
+        && neighbours.iter().all(|it| !view.host_is(&it.name, HostEntry::is_up));
+    let alone = is_alone.then(|| "no other host is up that could store that it is off".into());
+    alone.or_else(|| view.rival_of_stay(host, guest))
 }
 
 fn must_end(view: &View, host: &HostEntry, stay: &Stay) -> bool {
@@ -127,9 +174,22 @@ fn why_gone(view: &View, stay: &Stay) -> Option<&'static str> {
         Life::Lost if view.host_is(&guest.host, |it| it.intent.retired) => {
             Some("its host was retired")
         }
-        Life::Lost if never_returns => Some("it is lost"),
+        Life::Lost if never_returns && !stay.may_be_owed() => Some("it is lost"),
         _ => None,
     }
+}
+
+/// Of the rollout's shutdown that the guest is under.
+fn stamp_in(report: &StayReport) -> Option<u64> {
+    match report {
+        StayReport::Off(stamp) | StayReport::Stopping(stamp) => *stamp,
+        StayReport::Ignoring(stamp) => Some(*stamp),
+        _ => None,
+    }
+}
+
+fn own(stay: &Stay, stamp: Option<u64>) -> Option<u64> {
+    stamp.filter(|_| stamp != stay.found_off)
 }
 
 fn is_worth_keeping(view: &View, host: &HostEntry, stay: &Stay) -> bool {
@@ -200,7 +260,7 @@ impl Step<'_, '_> {
         let is_locked = stay.stage == StayStage::Locked;
         let trouble = match report {
             Ok(StayReport::Off(stamp)) => {
-                stay.shutdown = *stamp;
+                stay.shutdown = own(stay, *stamp);
                 None
             }
             Ok(StayReport::Stopping(None)) => {
@@ -208,7 +268,7 @@ impl Step<'_, '_> {
                 Some((BRIEF_FAILURE, UNFINISHED.into()))
             }
             Ok(StayReport::Stopping(stamp)) => {
-                stay.shutdown = *stamp;
+                stay.shutdown = own(stay, *stamp);
                 Some((LONGEST_STOP, "too few hosts have stored that it is off".into()))
             }
             Ok(StayReport::Ignoring(stamp)) => {
@@ -229,6 +289,11 @@ impl Step<'_, '_> {
 
     fn end(&mut self, stay: &mut Stay) {
         let (view, report) = (self.edit.view, self.round.reports.get(&stay.guest));
+        let stamp = own(stay, report.and_then(|it| stamp_in(it.as_ref().ok()?)));
+        if stay.shutdown.is_none() && stamp.is_some() {
+            stay.shutdown = stamp;
+            return;
+        }
         let failure = match (why_gone(view, stay), report) {
             (Some(why), _) => Some(why.to_owned()),
             (None, Some(Ok(StayReport::Blocked(why)))) => {
@@ -243,7 +308,12 @@ impl Step<'_, '_> {
                     }
                     _ => "its host does not answer",
                 };
-                let trouble = (BRIEF_FAILURE, format!("it is to be started, but {why}"));
+                let patience = match report {
+                    Some(Err(problem)) if problem.code == Code::Failed => Duration::ZERO,
+                    Some(Err(problem)) if problem.code == Code::NotReady => LONGEST_BOOT,
+                    _ => BRIEF_FAILURE,
+                };
+                let trouble = (patience, format!("it is to be started, but {why}"));
                 stay.obstacle = self.troubles.note(stay.guest, Some(trouble));
                 return;
             }
@@ -284,18 +354,22 @@ impl Step<'_, '_> {
                 (earlier(view, host, rollout, guest), self.round.reports.get(&guest));
             let trouble = match report {
                 Some(Ok(report)) => {
-                    bar(old, report).or(self.round.obstacle.clone()).map(|it| (BRIEF_HOLD, it))
+                    let reason =
+                        bar(old, report).or_else(|| need_to_run(view, host, guest, report));
+                    reason.or(self.round.obstacle.clone()).map(|it| (BRIEF_HOLD, it))
                 }
                 Some(Err(problem)) => Some((BRIEF_FAILURE, problem.detail.clone())),
                 None => return,
             };
             is_clear &= trouble.is_none();
+            let is_off = matches!(report, Some(Ok(StayReport::Off(_))));
             let stay = Stay {
                 guest,
                 rollout,
                 id: host.intent.stay(guest).map_or(0, |it| it.id),
                 stage: StayStage::Over,
                 shutdown: None,
+                found_off: report.and_then(|it| stamp_in(it.as_ref().ok()?)).filter(|_| is_off),
                 locked_at: None,
                 obstacle: self.troubles.note(guest, trouble),
                 tries: old.map_or(0, |it| it.tries),
@@ -307,6 +381,9 @@ impl Step<'_, '_> {
         for (mut stay, is_running) in new.into_iter().take(MAX_STAYS) {
             if is_clear {
                 self.edit.require(Key::HostGuard(host.name.clone()));
+                if let Some(spread) = &view.rules.of(stay.guest).spread {
+                    self.edit.touch(Key::name_guard(hash(&format!("stays/{}", spread.group))));
+                }
                 (stay.id, stay.stage) = (self.stamp, StayStage::Stopping);
                 stay.tries += u8::from(is_running);
             }
@@ -320,7 +397,9 @@ impl Step<'_, '_> {
 
 /// Whether the chore has anything to do for the host.
 pub fn has_work(view: &View, host: &HostEntry) -> bool {
-    !host.intent.stays.is_empty() || waiting_rollout(view, host).is_some()
+    // The gate opens without any news of this host, so the chore waits for that.
+    !host.intent.stays.is_empty()
+        || due_rollout(view, host).is_some_and(|it| is_attended(view, host, it.id))
 }
 
 impl Controller {
@@ -359,6 +438,29 @@ impl Controller {
         }
     }
 
+    /// For a client that reads the rollout, as each runner does every second.
+    pub(super) fn note_attendance(&self, rollout: Standing) {
+        fn unattended(rollout: Standing<'_>) -> impl Iterator<Item = &HostEntry> {
+            let hosts = rollout.active().take_while(move |_| !rollout.view.is_gathering());
+            hosts.filter(move |host| lack_of_a_runner(rollout.view, host).is_some())
+        }
+        if unattended(rollout).next().is_none() {
+            return;
+        }
+        let (this, id) = (self.shared(), rollout.id);
+        spawn(async move {
+            let noted = this.store.transact_in_batches(|edit| {
+                for host in Standing::of(edit.view, id).into_iter().flat_map(unattended) {
+                    if !edit.is_full() {
+                        turns::attend(edit, id, host, this.wall_ms());
+                    }
+                }
+            });
+            // The next read tries again.
+            drop(noted.await);
+        });
+    }
+
     async fn ask_about_stays(&self, name: &str) -> Round {
         let (intent, waiting, orders, may_begin) = {
             let view = self.store.view();
@@ -374,17 +476,26 @@ impl Controller {
                     StayStage::Ending => StayOrder::Start,
                     StayStage::Over => continue,
                 };
-                orders.insert(stay.guest, (stay.shutdown, order));
+                orders.insert(stay.guest, (stay.shutdown, stay.found_off, order));
             }
             let known = orders.len();
             for (_, id) in host.filter(|_| waiting.is_some()).iter().flat_map(|it| it.guests.iter())
             {
-                orders.entry(*id).or_insert((None, StayOrder::Look));
+                orders.entry(*id).or_insert((None, None, StayOrder::Look));
             }
             let may_begin = orders.len() > known;
             (view.hosts.get(name).map_or(0, |it| it.intent.stamp), waiting, orders, may_begin)
         };
-        let ask = async |(guest, (known, order))| {
+        let ask = async |(guest, (known, found_off, order)): (_, (Option<u64>, Option<u64>, _))| {
+            // The ledger must have the stamp first. Else nobody could tell that the start has failed.
+            if matches!(order, StayOrder::Start) && known.is_none() {
+                let seen = self.order_stay(guest, None, StayOrder::Look).await?;
+                let is_kept =
+                    |it: &StayReport| matches!(it, StayReport::Blocked(_)) && found_off.is_some();
+                if seen.as_ref().map_or(true, |it| stamp_in(it).is_some() || is_kept(it)) {
+                    return Some((guest, seen));
+                }
+            }
             Some((guest, self.order_stay(guest, known, order).await?))
         };
         let reports = join_all(orders.into_iter().map(ask)).await.into_iter().flatten().collect();
@@ -443,7 +554,11 @@ impl Controller {
             let (reports, view) = (join_all(looks).await, self.store.view());
             let blocker = |(guest, report): (&GuestId, Option<Result<StayReport>>)| {
                 let reason = match report? {
-                    Ok(report) => bar(earlier(&view, view.hosts.get(&name)?, id, *guest), &report)?,
+                    Ok(report) => {
+                        let host = view.hosts.get(&name)?;
+                        let reason = bar(earlier(&view, host, id, *guest), &report);
+                        reason.or_else(|| need_to_run(&view, host, *guest, &report))?
+                    }
                     Err(problem) => (problem.code == Code::Invalid).then_some(problem.detail)?,
                 };
                 let guest = view.guests.get(guest)?.facts.name.clone();

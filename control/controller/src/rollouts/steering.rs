@@ -5,7 +5,7 @@ use stillpoint_state::drains::record::Ending;
 use stillpoint_state::key::{Key, hash_with};
 use stillpoint_state::request::{Window, hash_terms, push_latest, reused};
 use stillpoint_state::rollouts::domains::announce_limits;
-use stillpoint_state::rollouts::record::{Rollout, Steered, Stop};
+use stillpoint_state::rollouts::record::{Rollout, Steered, Stop, Turn};
 use stillpoint_state::rollouts::standing::{Count, Standing, is_unheard};
 use stillpoint_state::rollouts::turns::too_many;
 use stillpoint_state::store::Edit;
@@ -28,19 +28,23 @@ fn terms_of(order: &RolloutOrder) -> u64 {
     }
 }
 
-/// A rollout that has halted goes on, if this host was the one too many.
+/// A rollout that has halted goes on, if this host was the one too many. Returns its new count.
 fn steer_host(
     edit: &mut Edit,
     rollout: Standing,
     terms: &mut Rollout,
     (name, steered): (&str, Steered),
+    request: u64,
     wall_ms: u64,
-) -> Result<()> {
+) -> Result<Count> {
     let (id, host) = (rollout.id, host_named(rollout, name)?);
     let (state, turn) = (rollout.state_of(host), host.intent.turn(id));
     let refuse = |code, why: &str| Err(Problem::new(code, format!("{name} {why}")));
     match (steered, state) {
-        _ if turn.is_some_and(|turn| turn.steered == Some(steered)) => return Ok(()),
+        _ if turn.is_some_and(|turn| turn.steered == Some(steered)) => {
+            turns::note_request(edit, id, host, request, wall_ms);
+            return Ok(rollout.count());
+        }
         (_, TurnState::Done) => return refuse(Code::TooLate, "is done"),
         (_, TurnState::Patching) => {
             return refuse(Code::NotReady, "is patching; wait for its end, or finish it as failed");
@@ -65,8 +69,10 @@ fn steer_host(
         }
     }
     turns::steer(edit, id, host, steered, wall_ms);
+    turns::note_request(edit, id, host, request, wall_ms);
     let (mut count, own) = (rollout.count(), Count::of(host, id, rollout.order));
     count.failed -= own.failed;
+    count.failed_and_down -= own.failed_and_down;
     count.failed_canaries -= own.failed_canaries;
     count.waiting += u32::from(steered == Steered::Retry);
     let has_halted = matches!(terms.stop, Some(Stop::TooManyFailures | Stop::CanariesFailed));
@@ -74,11 +80,15 @@ fn steer_host(
         terms.stop = terms.is_paused.then_some(Stop::Paused);
         terms.stop = Standing { terms, ..rollout }.stop(count, wall_ms);
     }
-    Ok(())
+    Ok(count)
 }
 
 /// For a repeat. A ledger may get back the order that remembers it, and not the turn that it changed.
-fn lost_steering<'o>(rollout: Standing, order: &'o RolloutOrder) -> Option<(&'o str, Steered)> {
+fn lost_steering<'o>(
+    rollout: Standing,
+    order: &'o RolloutOrder,
+    request: u64,
+) -> Option<(&'o str, Steered)> {
     let (name, steered) = match order {
         RolloutOrder::Retry(name) => (name, Steered::Retry),
         RolloutOrder::Skip(name) => (name, Steered::Skip),
@@ -86,7 +96,12 @@ fn lost_steering<'o>(rollout: Standing, order: &'o RolloutOrder) -> Option<(&'o 
     };
     let host = rollout.host(name).filter(|host| !host.intent.is_done_in(rollout.id))?;
     let turn = host.intent.turn(rollout.id);
-    turn.is_none_or(|it| it.retries == 0 && it.steered.is_none()).then_some((name, steered))
+    let lacks_it = |turn: &Turn| match turn.requests.len() {
+        // Release 0.6.0 notes none.
+        0 => turn.retries == 0 && turn.steered.is_none(),
+        count => count < turns::REMEMBERED_REQUESTS && !turn.requests.contains(&request),
+    };
+    turn.is_none_or(lacks_it).then_some((name, steered))
 }
 
 pub fn steer(
@@ -96,7 +111,7 @@ pub fn steer(
     request: u64,
     window @ Window { wall_ms, .. }: Window,
 ) -> Result<()> {
-    let (mut terms, count) = (rollout.terms.clone(), rollout.count());
+    let (mut terms, mut count) = (rollout.terms.clone(), rollout.count());
     let ended = ending(rollout, count);
     // No cancel is remembered, since its repeat finds the rollout ended.
     let subject = format!("rollout/{}", rollout.id);
@@ -108,9 +123,9 @@ pub fn steer(
         if !is_same {
             return Err(reused());
         }
-        if let Some(lost) = lost_steering(rollout, order).filter(|_| ended.is_none()) {
-            steer_host(edit, rollout, &mut terms, lost, wall_ms)?;
-            turns::update(edit, rollout, terms, None, wall_ms);
+        if let Some(lost) = lost_steering(rollout, order, request).filter(|_| ended.is_none()) {
+            count = steer_host(edit, rollout, &mut terms, lost, request, wall_ms)?;
+            turns::update_counted(edit, rollout, count, terms, None, wall_ms);
         }
         return Ok(());
     }
@@ -125,10 +140,10 @@ pub fn steer(
             (terms.stop, terms.is_paused) = (terms.stop.or(Some(Stop::Paused)), true)
         }
         (RolloutOrder::Retry(name), None) => {
-            steer_host(edit, rollout, &mut terms, (name, Steered::Retry), wall_ms)?
+            count = steer_host(edit, rollout, &mut terms, (name, Steered::Retry), request, wall_ms)?
         }
         (RolloutOrder::Skip(name), None) => {
-            steer_host(edit, rollout, &mut terms, (name, Steered::Skip), wall_ms)?
+            count = steer_host(edit, rollout, &mut terms, (name, Steered::Skip), request, wall_ms)?
         }
         (RolloutOrder::Resume(resume), None) => {
             limits::resume(&mut terms, resume, wall_ms)?;
@@ -155,6 +170,6 @@ pub fn steer(
         let key = hash_with(old, &subject);
         edit.put(Key::Receipt(key), &edit.view.receipts.get(key).cloned().unwrap_or_default());
     }
-    turns::update(edit, rollout, terms, None, wall_ms);
+    turns::update_counted(edit, rollout, count, terms, None, wall_ms);
     Ok(())
 }

@@ -16,6 +16,7 @@ use stillpoint_state::carried::Subject;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::{DrainId, Stamp};
 use stillpoint_state::rollouts::domains::Limits;
+use stillpoint_state::rollouts::gate::Gate;
 use stillpoint_state::rollouts::record::{Check, Obstacles, Rollout, Stage, Stop, Turn};
 use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::store::Edit;
@@ -28,7 +29,7 @@ use super::line::Line;
 use super::notices;
 use super::report::{CORDON_ENDED, ending};
 use super::soak::Soaking;
-use super::turns;
+use super::{stays, turns};
 use crate::Controller;
 use crate::chores::Chore;
 use crate::drains::report::add_blockers;
@@ -53,6 +54,13 @@ const CHOICE_REST_PER_HOST: Duration = Duration::from_micros(100);
 const PATIENCE: Duration = Duration::from_secs(3);
 const FIRST_WAIT: Duration = Duration::from_secs(5);
 const LONGEST_WAIT: Duration = Duration::from_secs(1800);
+
+/// For an obstacle that costs no guest anything to ask about. A runner gives up after a minute.
+const LONGEST_WAIT_TO_ASK: Duration = Duration::from_secs(15);
+
+/// A runner reads its rollout every second, and takes a host as soon as that is ready.
+const TIME_TO_ATTEND: Duration = Duration::from_secs(10);
+const TIME_TO_TAKE: Duration = Duration::from_secs(60);
 
 /// After an outage of the ledger, a runner that has been trying to report gets through within this.
 const TIME_TO_REPORT: Duration = Duration::from_secs(10);
@@ -83,12 +91,27 @@ fn has_a_member_down(host: &HostEntry) -> bool {
     !host.intent.ledger_members.is_empty()
 }
 
+/// Keeps since when each host that has a turn has passed the `test`.
+fn follow(
+    since: &mut BTreeMap<String, Instant>,
+    rollout: Standing,
+    test: impl Fn(&HostEntry) -> bool,
+) {
+    let date = |host: &HostEntry| {
+        since.remove_entry(&host.name).unwrap_or_else(|| (host.name.clone(), Instant::now()))
+    };
+    *since = rollout.active().filter(|host| test(host)).map(date).collect();
+}
+
 /// What the chore remembers between looks. Losing it costs only time.
 #[derive(Default)]
 pub struct Tender {
     /// Of the order. A resume gives every host a new try.
     version: Stamp,
     stuck_since: BTreeMap<String, Instant>,
+    /// Since when each host has needed a runner, to shut its guests down or to take it.
+    unattended_since: BTreeMap<String, Instant>,
+    untaken_since: BTreeMap<String, Instant>,
     setbacks: BTreeMap<String, Setback>,
     /// Why the hosts that were last looked at got no turn, or gave theirs back.
     refused: BTreeMap<String, Vec<Blocker>>,
@@ -122,11 +145,20 @@ impl Tender {
             (self.setbacks, self.fruitless, self.too_slow) = Default::default();
         }
         let count = rollout.count();
-        let in_turns = count.down() - count.unheard - count.retrying;
+        let in_turns = count.down() - count.unheard - count.retrying - count.starting;
         let mut surplus = in_turns.saturating_sub(rollout.limit(count));
-        let limits = Limits::of(rollout);
-        let lasting = limits.lasting();
-        self.vetoes.follow(rollout).iter().for_each(|name| _ = self.refused.remove(name));
+        let gate = Gate::of(rollout);
+        follow(&mut self.unattended_since, rollout, |host| {
+            stays::lack_of_a_runner(rollout.view, host).is_some()
+        });
+        follow(&mut self.untaken_since, rollout, |host| {
+            host.locked_for() == Some(id) && rollout.state_of(host) == TurnState::Ready
+        });
+        for name in self.vetoes.follow(rollout) {
+            self.refused.remove(&name);
+            let turn = rollout.view.hosts[&name].intent.turn(id);
+            self.imports.note_check(&name, turn.is_some_and(|turn| turn.is_unchecked));
+        }
         for host in rollout.fenced().filter(|_| terms.replace_failed && order.ended.is_none()) {
             if !edit.is_full() {
                 turns::pass_over(edit, rollout, host, wall_ms);
@@ -152,7 +184,9 @@ impl Tender {
                     || is_idle && (!rollout.is_open() || surplus > 0)
                     || is_idle && Soaking::is_done_with(rollout, host)
                     || turn.check.is_some() && !terms.checks
-                    || self.is_stuck(rollout, host, limits.blocker(&lasting, host))
+                    || is_idle && turn.is_unchecked && turn.check.is_none() && terms.checks
+                    || self.is_untaken(host)
+                    || self.is_stuck(rollout, host, gate.before_patch(host))
                 {
                     surplus = surplus.saturating_sub(1);
                     if turn.check.is_none() {
@@ -189,6 +223,12 @@ impl Tender {
         }
     }
 
+    /// Whether its guests are kept off for a patch that nobody begins.
+    fn is_untaken(&self, host: &HostEntry) -> bool {
+        let since = self.untaken_since.get(&host.name).filter(|_| !self.awaits_runners);
+        since.is_some_and(|since| since.elapsed() > TIME_TO_TAKE)
+    }
+
     /// A rollout that has stopped tries no host, so only its record has why they got no turn.
     fn recall_refusals(&mut self, rollout: Standing) {
         let recorded = rollout.view.obstacles.get(&rollout.id).into_iter();
@@ -217,6 +257,7 @@ impl Tender {
         self.set_back(view, name, blockers.clone(), checks::LONGEST_WAIT, Vec::new);
         self.refused.insert(name.into(), blockers);
         self.vetoes.note_refusal();
+        self.imports.note_check(name, false);
     }
 
     /// A silent host keeps its turn, since it really is down. It is `crowded` if hosts that will not
@@ -315,8 +356,9 @@ impl Tender {
         if !rollout.is_open() || vacancies == 0 || is_repeat || rests {
             return None;
         }
+        let gate = Gate::of(rollout);
         let may_go = |host: &&HostEntry| {
-            rollout.may_start(host)
+            gate.before_turn(host).is_none()
                 && self.setback(rollout.view, host).is_none()
                 && (!is_soaking || self.soaking.wants(rollout, host))
         };
@@ -354,10 +396,9 @@ impl Tender {
     pub fn obstacles(&self, rollout: Standing) -> Obstacles {
         let (view, now, stalled) = (rollout.view, Instant::now(), OnceCell::new());
         let limits = Limits::of(rollout);
-        let (lasting, down) = (limits.lasting(), limits.domains(|_, _| true));
+        let (gate, down) = (Gate::of(rollout), limits.domains(|_, _| true));
         let blockers_of = |host: &HostEntry| {
-            if let Some(blocker) = rollout.blocker(host).or_else(|| limits.blocker(&lasting, host))
-            {
+            if let Some(blocker) = gate.before_turn(host) {
                 return vec![blocker];
             }
             let setback = self.setback(view, host).map(|setback| &setback.blockers);
@@ -375,10 +416,13 @@ impl Tender {
         // A retry keeps its turn while it rests, so it is named first.
         let rests = |it: &&HostEntry| rollout.awaits_retry(it) && self.setback(view, it).is_some();
         let resting = || rollout.active().filter(rests);
+        // A soak that has yet to begin waits only for the hosts that can give its canaries guests.
+        let wants_donors = rollout.is_soaking(count) && self.soaking.wants_donors(rollout);
+        let is_wanted = |host: &HostEntry| !wants_donors || self.soaking.wants(rollout, host);
         let others = rollout.waiting().filter(|host| !rests(host));
         for (seen, host) in resting().chain(others).enumerate() {
             let own = blockers_of(host);
-            may_go_soon |= own.is_empty();
+            may_go_soon |= own.is_empty() && is_wanted(host);
             // A wait for the turns of other rollouts is worth saying, once.
             let says_why =
                 own.is_empty() && blockers.is_empty() && count.emptying + count.patching == 0;
@@ -392,9 +436,12 @@ impl Tender {
             && !may_go_soon
             && self.fruitless.is_some_and(|(count, _)| count == rollout.count());
         let resting = resting().map(|host| host.name.clone()).collect();
+        let unattended =
+            self.unattended_since.iter().filter(|(_, at)| at.elapsed() > TIME_TO_ATTEND);
         Obstacles {
             blockers,
             resting,
+            unattended: unattended.map(|(name, _)| name.clone()).collect(),
             is_stuck,
             stuck_with_down: is_stuck.then(|| rollout.count().down()),
         }
@@ -442,7 +489,7 @@ fn give_turns(
     for host in hosts {
         if !edit.is_full() && domains.full_for(&host.name, host.labels()).is_none() {
             domains.note_down(&host.name, host.labels());
-            turns::start(edit, rollout, host, wall_ms);
+            turns::start(edit, rollout, host, tender.imports.is_unvetted(&host.name), wall_ms);
         }
     }
 }
@@ -585,12 +632,14 @@ impl Controller {
         // A host that only gives the canaries guests shuts none down.
         let to_patch = if is_soaking { &[] } else { &chosen[..] };
         let needed = self.needed_by_the_ledger(id, &chosen).await;
+        let to_reboot =
+            Vec::from_iter(chosen.iter().filter(|it| !tender.imports.is_unvetted(it)).cloned());
         let obstacles =
-            join(self.reboot_obstacles(&chosen), self.stay_blockers(id, to_patch)).await;
+            join(self.reboot_obstacles(&to_reboot), self.stay_blockers(id, to_patch)).await;
         for blocker in obstacles.0.into_iter().chain(obstacles.1).chain(needed) {
             chosen.retain(|name| *name != blocker.host);
             let (view, blockers) = (self.store.view(), vec![blocker.clone()]);
-            tender.set_back(&view, &blocker.host, blockers, LONGEST_WAIT, Vec::new);
+            tender.set_back(&view, &blocker.host, blockers, LONGEST_WAIT_TO_ASK, Vec::new);
             refused.insert(blocker.host.clone(), vec![blocker]);
         }
         chosen.retain(|name| line.admit(name));

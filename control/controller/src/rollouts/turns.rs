@@ -5,10 +5,11 @@ use stillpoint_state::drains::record::{DrainRecord, Ending};
 use stillpoint_state::hosts::intent::{self, Cordon, CordonId, Intent};
 use stillpoint_state::key::{Key, hash};
 use stillpoint_state::records::DrainId;
+use stillpoint_state::request::push_latest;
 use stillpoint_state::rollouts::baseline::Baseline;
 use stillpoint_state::rollouts::domains::{Limits, guard_of_limits};
 use stillpoint_state::rollouts::record::{Check, Rollout, Stage, Steered, Turn};
-use stillpoint_state::rollouts::standing::Standing;
+use stillpoint_state::rollouts::standing::{Count, Standing};
 use stillpoint_state::rollouts::turns::is_telling;
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::{HostEntry, View};
@@ -19,6 +20,9 @@ use crate::hosts::majority;
 /// Turns that are kept although their rollouts are not known to run. A ledger that forgets may get
 /// such a rollout back as running, and must not hand the host out again.
 const SPARE_TURNS: usize = 8;
+
+/// Of one host in one rollout. Each try takes about three.
+pub const REMEMBERED_REQUESTS: usize = 32;
 
 /// The hosts that a limit counts. A host that is handed out was down before, so the runners' writes
 /// and those that give turns need not get in each other's way.
@@ -52,19 +56,44 @@ fn change(intent: &mut Intent, id: DrainId, change: impl FnOnce(&mut Turn)) {
     intent.turns.iter_mut().find(|turn| turn.rollout == id).map(change);
 }
 
-pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, wall_ms: u64) {
+/// One that `only_asks` its check is taken back after that.
+pub fn start(edit: &mut Edit, rollout: Standing, host: &HostEntry, only_asks: bool, wall_ms: u64) {
     let trial = rollout.trial(rollout.count()).map(|canary| canary.trial);
     let ticket = edit.view.next_stamp(wall_ms);
     let check = rollout.terms.checks.then_some(Check::Awaited(ticket));
-    let mut turn = Turn { trial, check, ..Turn::new(rollout.id, wall_ms) };
+    let mut turn = Turn {
+        trial,
+        check,
+        is_unchecked: only_asks || !rollout.terms.checks,
+        ..Turn::new(rollout.id, wall_ms)
+    };
     if let Some(old) = host.intent.turn(rollout.id).cloned() {
-        turn.retries = old.retries;
+        (turn.retries, turn.requests) = (old.retries, old.requests);
         if host.intent.cordon_for_turn(rollout.id).is_some() {
             (turn.failure, turn.baseline) = (old.failure, old.baseline);
         }
     }
     guard_domains(edit, rollout.id, host, Counted::Down);
     add(edit, rollout, host, turn, wall_ms);
+}
+
+/// After whatever else the edit does to the turn, so that the two are stored and lost together.
+pub fn note_request(edit: &mut Edit, id: DrainId, host: &HostEntry, request: u64, wall_ms: u64) {
+    let note = |intent: &mut Intent| {
+        change(intent, id, |it| _ = push_latest(&mut it.requests, request, REMEMBERED_REQUESTS))
+    };
+    let key = Key::Intent(host.name.clone());
+    match edit.written::<Intent>(&key) {
+        Some(mut intent) => {
+            note(&mut intent);
+            edit.put(key, &intent);
+        }
+        None => intent::amend(edit, host, wall_ms, note),
+    }
+}
+
+pub fn attend(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
+    intent::amend(edit, host, wall_ms, |intent| change(intent, id, |turn| turn.is_attended = true));
 }
 
 /// Without a `refusal`, the host is emptied.
@@ -135,6 +164,7 @@ fn add(edit: &mut Edit, rollout: Standing, host: &HostEntry, turn: Turn, wall_ms
         // Baselines are large, and one whose cordon has been ended keeps no guest away.
         for old in &mut intent.turns {
             old.baseline.take_if(|_| intent.cordons.iter().all(|it| it.drain != Some(old.rollout)));
+            old.requests.retain(|_| host.drains.contains_key(&old.rollout));
         }
         // That of an earlier try may be remembered as ended.
         let id = CordonId(rollout.id.0.wrapping_add(turn.retries.into()));
@@ -156,9 +186,18 @@ pub fn hand_out(edit: &mut Edit, id: DrainId, host: &HostEntry, claim: u64, wall
         change(intent, id, |turn| {
             (turn.stage, turn.claim) = (Stage::Patching, Some(claim));
             (turn.patching_ms, turn.failure) = (Some(wall_ms), None);
-            turn.baseline = turn.baseline.take().or_else(|| baseline_of(host));
+            // What an earlier rollout's patch has broken must be mended too.
+            let earlier = || failures_before(host).find_map(|(_, turn)| turn.baseline.clone());
+            turn.baseline = turn.baseline.take().or_else(earlier).or_else(|| baseline_of(host));
+            push_latest(&mut turn.requests, claim, REMEMBERED_REQUESTS);
         })
     });
+}
+
+/// The cordons that the host keeps for failures in rollouts that have ended.
+fn failures_before(host: &HostEntry) -> impl Iterator<Item = (&Cordon, &Turn)> {
+    let all = host.intent.cordons.iter().filter_map(|it| Some((it, host.intent.turn(it.drain?)?)));
+    all.filter(|(_, turn)| turn.stage == Stage::Failed && !host.drains.contains_key(&turn.rollout))
 }
 
 fn baseline_of(host: &HostEntry) -> Option<Box<Baseline>> {
@@ -210,7 +249,12 @@ pub fn fail(edit: &mut Edit, id: DrainId, host: &HostEntry, failure: &str, wall_
 pub fn complete(edit: &mut Edit, id: DrainId, host: &HostEntry, wall_ms: u64) {
     edit.require(Key::Host(host.name.clone()));
     let soaks = Standing::of(edit.view, id).is_some_and(|it| it.terms.awaits_soak());
+    // This patch has taken the place of those.
+    let is_later =
+        host.drains.contains_key(&id) && host.intent.turn(id).is_some_and(|it| it.claim.is_some());
+    let earlier = Vec::from_iter(failures_before(host).filter(|_| is_later).map(|(it, _)| it.id));
     uncordon(edit, id, host, wall_ms, |intent| {
+        intent.end(&earlier, host.emptied());
         change(intent, id, |turn| {
             (turn.stage, turn.failure, turn.ended_ms) = (Stage::Done, None, Some(wall_ms));
             (turn.was_fenced, turn.steered) = (false, None);
@@ -255,9 +299,21 @@ pub fn update(
     ended: Option<Ending>,
     wall_ms: u64,
 ) {
+    update_counted(edit, rollout, rollout.count(), terms, ended, wall_ms);
+}
+
+/// With its `count` as this edit leaves it.
+pub fn update_counted(
+    edit: &mut Edit,
+    rollout: Standing,
+    count: Count,
+    terms: Rollout,
+    ended: Option<Ending>,
+    wall_ms: u64,
+) {
     let Standing { view, id, order, .. } = rollout;
     let lost = losses::to_record(view, id, order, ended.is_some());
-    let is_out_of_turns = Standing { terms: &terms, ..rollout }.is_out_of_turns(rollout.count());
+    let is_out_of_turns = Standing { terms: &terms, ..rollout }.is_out_of_turns(count);
     if ended.is_some()
         || is_out_of_turns != order.is_out_of_turns
         || terms != *rollout.terms

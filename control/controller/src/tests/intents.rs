@@ -86,21 +86,7 @@ fn a_cancelled_rollout_is_kept_until_its_last_patch_has_ended() {
     let id =
         fleet.drain(&["a"], DrainRecord { ended: Some(Ending::Cancelled), ..Default::default() });
     let mut is_kept_in = |stage| {
-        let turn = Turn {
-            baseline: None,
-            rollout: id,
-            stage,
-            emptying_ms: 0,
-            patching_ms: Some(0),
-            ended_ms: None,
-            claim: None,
-            failure: None,
-            was_fenced: false,
-            trial: None,
-            check: None,
-            steered: None,
-            retries: 0,
-        };
+        let turn = Turn { stage, patching_ms: Some(0), ..Turn::new(id, 0) };
         fleet.change_intent("a", 0, |intent| intent.turns = vec![turn]);
         let next = fleet.edit(|edit| trim::trim(edit, keep, Instant::now() + 2 * keep));
         assert_eq!(next.is_some(), fleet.view.drains.contains_key(&id));

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use stillpoint_api::{Rules, Spread, TurnState};
+use stillpoint_api::{RolloutOrder, Rules, Spread, TurnState};
 use stillpoint_state::drains::record::Ending;
 use stillpoint_state::gathering;
 use stillpoint_state::hosts::intent::Intent;
 use stillpoint_state::placement::Selector;
 use stillpoint_state::records::{RulesRecord, Status};
+use stillpoint_state::request::Window;
 use stillpoint_state::rollouts::record::{Rollout, Stage, Turn};
 use stillpoint_state::rollouts::standing::Standing;
 use tokio::time::advance;
@@ -17,7 +18,7 @@ use crate::attempts::launch::hosts_of;
 use crate::drains::overlap::must_follow;
 use crate::drains::setbacks::Setbacks;
 use crate::rollouts::tend::Tender;
-use crate::rollouts::{report, turns};
+use crate::rollouts::{report, steering, turns};
 
 impl Fleet {
     fn add_ruled(&mut self, host: &str, gibibytes: u64, rules: Rules) -> GuestId {
@@ -58,7 +59,13 @@ impl Fleet {
 
     pub(super) fn give_turn(&mut self, id: DrainId, name: &str) {
         self.edit(|edit| {
-            turns::start(edit, Standing::of(edit.view, id).unwrap(), &edit.view.hosts[name], 0)
+            turns::start(
+                edit,
+                Standing::of(edit.view, id).unwrap(),
+                &edit.view.hosts[name],
+                false,
+                0,
+            )
         });
     }
 
@@ -320,4 +327,27 @@ fn a_move_is_not_launched_on_a_ledger_that_has_since_lost_its_hosts() {
     let ticket = fleet.start(guest, "b").ticket;
     assert!(hosts_of(&fleet.view, &ticket).is_some());
     assert!(hosts_of(&Fleet::new(&[]).view, &ticket).is_none());
+}
+
+#[test]
+fn a_repeated_skip_acts_if_the_turn_has_gone_back_to_an_earlier_retry() {
+    let mut fleet = Fleet::new(&[("a", 8), ("b", 8)]);
+    let id = fleet.roll(&["a", "b"]);
+    let steer = |fleet: &mut Fleet, order: RolloutOrder, request| {
+        let window = Window { wall_ms: 0, keep: Duration::from_secs(60) };
+        fleet.edit(|edit| {
+            steering::steer(edit, Standing::of(edit.view, id).unwrap(), &order, request, window)
+                .unwrap()
+        });
+        fleet.host("a").intent.turn(id).unwrap().is_skipped()
+    };
+    fleet.give_turn(id, "a");
+    fleet.edit(|edit| turns::fail(edit, id, &edit.view.hosts["a"], "no space", 0));
+    steer(&mut fleet, RolloutOrder::Retry("a".into()), 1);
+    let before = fleet.host("a").intent.clone();
+    assert!(steer(&mut fleet, RolloutOrder::Skip("a".into()), 2));
+    fleet.edit(|edit| edit.put(Key::Intent("a".into()), &before));
+    assert!(steer(&mut fleet, RolloutOrder::Skip("a".into()), 2));
+    assert!(!steer(&mut fleet, RolloutOrder::Retry("a".into()), 3));
+    assert!(!steer(&mut fleet, RolloutOrder::Skip("a".into()), 2), "a late repeat has acted");
 }

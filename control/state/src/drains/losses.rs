@@ -74,6 +74,10 @@ fn missing_among<'v>(
             && earlier.get(&guest.facts.id).is_none_or(|lost| guest.generation > *lost)
     };
     let is_drained = |name: &str| view.host_is(name, |host| watches(id, order, host));
+    // A patch may kill its host only later, with the guests that have stayed or come there.
+    let is_rolled = |name: &str| {
+        order.rollout.is_some() && view.host_is(name, |host| host.drains.contains_key(&id))
+    };
     // For a guest whose record was rebuilt, or written by 0.3.0.
     let is_concerned = |record: &Stored<AttemptRecord>| {
         let lasted_ms = record.elapsed.map(|elapsed| elapsed.as_millis() as u64);
@@ -82,7 +86,7 @@ fn missing_among<'v>(
     };
     let is_ours = |guest: &&Stored<GuestRecord>| {
         guest.drains.contains(&id)
-            || order.lost_before.is_some() && is_drained(&guest.host)
+            || order.lost_before.is_some() && (is_drained(&guest.host) || is_rolled(&guest.host))
             || view.losses.attempts(guest.facts.id).any(|it| is_concerned(&view.attempts[&it]))
     };
     guests.map(|guest| &view.guests[&guest]).filter(is_new).filter(is_ours).collect()

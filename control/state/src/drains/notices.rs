@@ -119,6 +119,12 @@ impl View {
         self.rules.of(guest).notice.is_some()
             && !self.notice_of(host, guest).is_some_and(Notice::has_run)
             && !self.is_hurried(host)
+            && !self.makes_room_in_a_hurry(guest)
+    }
+
+    fn makes_room_in_a_hurry(&self, guest: GuestId) -> bool {
+        let mut drains = self.steps_of(guest).map(|(host, _)| self.evacuations.plans[host].drain);
+        drains.any(|id| self.drains.get(&id).is_some_and(|order| order.is_urgent))
     }
 
     fn is_hurried(&self, host: &HostEntry) -> bool {

@@ -170,9 +170,7 @@ impl HostEntry {
 
     /// Whether somebody was told that they may take it down, or has begun to.
     pub fn is_expected_down(&self) -> bool {
-        self.handed_out.is_some()
-            || self.intent.was_cleared()
-            || self.is_going_down() && self.is_vacant()
+        self.handed_out.is_some() || self.intent.was_cleared() || self.is_ready_to_go_down()
     }
 
     pub(crate) fn open_cut(&self) -> Option<HostProblem> {

@@ -79,11 +79,21 @@ impl HostEntry {
 
     /// Whether it is silent, and no planned reboot explains that.
     pub fn is_missing(&self) -> bool {
-        self.state() == HostState::Silent && !self.intent.was_cleared()
+        self.state() == HostState::Silent
+            && !self.intent.was_cleared()
+            && !self.is_ready_to_go_down()
     }
 
     pub fn is_going_down(&self) -> bool {
         self.problems().any(|problem| problem.code == SHUTDOWN_DUE)
+    }
+
+    /// Whether its machine shuts down, and has no guest left but VMs that are off.
+    pub fn is_ready_to_go_down(&self) -> bool {
+        let is_off = |id| self.record.as_ref().is_some_and(|it| it.facts.stopped.contains(id));
+        self.is_going_down()
+            && self.attempts.is_empty()
+            && self.guests.iter().all(|(_, id)| is_off(id))
     }
 
     /// If not, it is never safe to reboot, since its name also stands for the other's guests.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use stillpoint_api::{Blocker, RACK};
+use stillpoint_api::{Blocker, RACK, TurnState};
 use stillpoint_planning::{Domains, Group, group_of};
 
 use super::record::{Rollout, Stage};
@@ -42,7 +42,8 @@ pub enum Outage {
 impl Outage {
     pub fn of(host: &HostEntry) -> Option<Self> {
         let intent = &host.intent;
-        if intent.retired || host.record.is_none() {
+        // A new ledger has no record of a host that is away.
+        if intent.retired || host.record.is_none() && !is_unheard(host) && intent.turns.is_empty() {
             return None;
         }
         if intent.turns.iter().any(|turn| turn.is_handed_out()) {
@@ -55,7 +56,11 @@ impl Outage {
             Stage::Failed => Some(Self::Lasting),
             _ => None,
         });
-        (!host.is_up() || is_unheard(host)).then_some(Self::Lasting).or(of_turns.max())
+        let owed = intent.owed_starts().filter(|stay| host.drains.contains_key(&stay.rollout));
+        let of_stays =
+            owed.map(|stay| stay.obstacle.as_ref().map_or(Self::Patching, |_| Self::Lasting));
+        let worst = of_turns.chain(of_stays).max();
+        (!host.is_up() || is_unheard(host)).then_some(Self::Lasting).or(worst)
     }
 }
 
@@ -116,6 +121,8 @@ pub struct Limits<'v> {
     view: &'v View,
     most: BTreeMap<&'v String, (u32, DrainId)>,
     own: DrainId,
+    /// A host that is down, and may be in any domain, since its labels went with a lost ledger.
+    unplaced: Option<&'v HostEntry>,
 }
 
 impl<'v> Limits<'v> {
@@ -129,7 +136,15 @@ impl<'v> Limits<'v> {
                 *known = if *limit < known.0 { (*limit, id) } else { *known };
             }
         }
-        Self { view, most, own: id }
+        let limits = Self { view, most, own: id, unplaced: None };
+        let is_unplaced = |host: &&HostEntry| {
+            host.record.is_none()
+                && is_unheard(host)
+                && limits.most.keys().any(|key| host.label(key).is_none())
+        };
+        let down = limits.hosts(Outage::Patching).chain(limits.hosts(Outage::Lasting));
+        let unplaced = down.take_while(|_| !limits.most.is_empty()).find(is_unplaced);
+        Self { unplaced, ..limits }
     }
 
     pub fn bind(&self, host: &HostEntry) -> bool {
@@ -160,6 +175,14 @@ impl<'v> Limits<'v> {
     }
 
     pub fn blocker(&self, domains: &Domains, host: &HostEntry) -> Option<Blocker> {
+        if let Some(other) = self.unplaced.filter(|_| self.bind(host)) {
+            let reason = format!(
+                "{} is down, and may be in the same domain, which the ledger has forgotten; \
+                 bring it back, or excuse or retire it",
+                other.name
+            );
+            return Some(Blocker { guest: String::new(), host: host.name.clone(), reason });
+        }
         let full = domains.full_for(&host.name, host.labels())?;
         let (_, (most, id)) = self.most.iter().find(|(key, _)| **key == full.key)?;
         let named = Vec::from_iter(full.down.iter().take(NAMED).map(String::as_str)).join(", ");
@@ -216,9 +239,13 @@ impl<'v> Standing<'v> {
     pub fn next_in(self, domains: &Domains) -> impl Iterator<Item = &'v HostEntry> {
         let has_room = |name: &str, labels| domains.full_for(name, labels).is_none();
         // One that is down already needs no room, and its group may have none.
-        let again = self
-            .active()
-            .filter(move |host| self.awaits_retry(host) && !has_room("", host.labels()));
+        let is_new = move |host: &&HostEntry| {
+            host.drains.contains_key(&self.id) && host.intent.turn(self.id).is_none()
+        };
+        let failed_elsewhere = Limits::of(self).hosts(Outage::Lasting).filter(is_new);
+        let again = self.active().chain(failed_elsewhere).filter(move |host| {
+            self.state_of(host) == TurnState::Waiting && !has_room("", host.labels())
+        });
         let others = self.queue_of(domains, |group| domains.full_for("", group).is_none());
         let others = others.filter(move |host| has_room("", host.labels()));
         again.filter(move |host| has_room(&host.name, host.labels())).chain(others)

@@ -3,6 +3,7 @@
 pub mod baseline;
 pub mod domains;
 pub(crate) mod events;
+pub mod gate;
 pub mod logs;
 pub mod record;
 pub mod standing;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::Blocker;
+use stillpoint_handoff::GuestId;
 
 use super::baseline::Baseline;
 use crate::drains::record::DrainRecord;
@@ -75,6 +76,18 @@ pub struct Soak {
     /// What has halted the rollout.
     pub trouble: Option<String>,
     pub is_over: bool,
+    /// By canary. Only a resume after trouble takes them anew.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub watched: BTreeMap<String, Watch>,
+}
+
+/// How a canary stood when its soak first looked at it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Watch {
+    /// Of its machine, and of its daemon.
+    pub boots: [u64; 2],
+    /// The guests that it had lost, with their generations if they were lost still.
+    pub lost: BTreeMap<GuestId, Option<u64>>,
 }
 
 impl Rollout {
@@ -119,6 +132,16 @@ pub struct Turn {
     pub steered: Option<Steered>,
     #[serde(default, skip_serializing_if = "crate::drains::record::is_zero")]
     pub retries: u32,
+    /// It leads to no patch while the rollout has checks. It began without one, or its check only lets
+    /// the host give its domains.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unchecked: bool,
+    /// A client has read the rollout since only guests that stay were left on the host.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_attended: bool,
+    /// Hashes of the latest requests that it or an earlier try has served, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub requests: Vec<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +178,9 @@ pub struct Obstacles {
     /// The hosts that are to be tried again, and wait after a setback.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub resting: Vec<String>,
+    /// The hosts that have long been waiting for a runner.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unattended: Vec<String>,
     /// Whether a turn is vacant, and no host can take it.
     pub is_stuck: bool,
     /// How many hosts were down then. Once that has changed, the refusals may no longer hold.
@@ -178,6 +204,9 @@ impl Turn {
             check: None,
             steered: None,
             retries: 0,
+            is_unchecked: false,
+            is_attended: false,
+            requests: Vec::new(),
         }
     }
 

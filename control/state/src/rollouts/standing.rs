@@ -81,7 +81,11 @@ pub struct Count {
     pub unheard: u32,
     /// Those of `waiting` and `done` that another rollout has handed out, even a cancelled one.
     pub lent: u32,
-    /// Those of `done` that were patched, and how long their turns took in all.
+    /// The hosts whose turns have ended, and that may have yet to start a guest that stayed.
+    pub starting: u32,
+    /// Those of `starting` that cannot.
+    pub unstarted: u32,
+    /// Those of `done` that were patched and run their guests, and how long their turns took in all.
     pub healthy: u32,
     pub healthy_ms: u64,
 }
@@ -103,6 +107,8 @@ macro_rules! fieldwise {
                     failed_canaries: self.failed_canaries.$method(other.failed_canaries),
                     unheard: self.unheard.$method(other.unheard),
                     lent: self.lent.$method(other.lent),
+                    starting: self.starting.$method(other.starting),
+                    unstarted: self.unstarted.$method(other.unstarted),
                     healthy: self.healthy.$method(other.healthy),
                     healthy_ms: self.healthy_ms.$method(other.healthy_ms),
                 }
@@ -117,6 +123,16 @@ fieldwise!(Sub, sub);
 impl Count {
     /// Of one host.
     pub fn of(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Self {
+        let count = Self::of_turn(host, id, order);
+        let owed = || host.intent.owed_starts().filter(|stay| stay.rollout == id);
+        if count.down() > 0 || owed().next().is_none() {
+            return count;
+        }
+        let unstarted = (!host.is_up() || owed().any(|stay| stay.obstacle.is_some())).into();
+        Self { starting: 1, unstarted, healthy: 0, healthy_ms: 0, ..count }
+    }
+
+    fn of_turn(host: &HostEntry, id: DrainId, order: &DrainRecord) -> Self {
         let (intent, none) = (&host.intent, Self::default());
         let lent = u32::from(!intent.retired && intent.other_patcher(id).is_some());
         let is_down = intent.cordon_for_turn(id).is_some() && !intent.retired;
@@ -134,7 +150,9 @@ impl Count {
             }
             TurnState::Patching => Self { patching: 1, ..none },
             TurnState::Done => {
-                let turn = intent.turn(id).filter(|turn| turn.stage == Stage::Done);
+                // One that was patched by hand says nothing of the script.
+                let turn =
+                    intent.turn(id).filter(|it| it.stage == Stage::Done && it.claim.is_some());
                 let took = turn.and_then(|it| Some(it.ended_ms?.saturating_sub(it.emptying_ms)));
                 let (healthy, healthy_ms) = (took.is_some().into(), took.unwrap_or(0));
                 Self { done: 1, lent, healthy, healthy_ms, ..none }
@@ -154,7 +172,7 @@ impl Count {
 
     /// The hosts that may really be out of service.
     pub fn out(self) -> u32 {
-        self.patching + self.failed_and_down + self.unheard + self.lent
+        self.patching + self.failed_and_down + self.unheard + self.lent + self.starting
     }
 
     pub fn down(self) -> u32 {
@@ -195,6 +213,7 @@ fn is_canary(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
 pub fn is_healthy_canary(host: &HostEntry, id: DrainId) -> bool {
     let turn = host.intent.turn(id).filter(|_| !host.intent.retired);
     turn.is_some_and(|turn| turn.stage == Stage::Done && turn.trial.is_some())
+        && host.intent.owed_starts().all(|stay| stay.rollout != id)
 }
 
 pub fn is_fenced_early(host: &HostEntry, id: DrainId, order: &DrainRecord) -> bool {
@@ -271,7 +290,9 @@ impl<'v> Standing<'v> {
     /// Whether its turn leads to a patch. Not while it is checked, nor if it only gives canaries guests.
     pub fn may_patch(self, host: &HostEntry) -> bool {
         host.intent.turn(self.id).is_some_and(|turn| {
-            turn.check.is_none() && (turn.trial.is_some() || !self.terms.awaits_soak())
+            turn.check.is_none()
+                && !(turn.is_unchecked && self.terms.checks)
+                && (turn.trial.is_some() || !self.terms.awaits_soak())
         })
     }
 
@@ -318,7 +339,7 @@ impl<'v> Standing<'v> {
     }
 
     pub fn have_canaries_failed(self, count: Count) -> bool {
-        let is_over = count.waiting + count.emptying + count.patching == 0;
+        let is_over = count.waiting + count.emptying + count.patching + count.starting == 0;
         let all = |canary: Canary| if is_over { 1 } else { canary.hosts };
         self.trial(count).is_some_and(|canary| count.failed_canaries >= all(canary))
     }
@@ -359,8 +380,16 @@ impl<'v> Standing<'v> {
         count.waiting > 0 && count.failed_and_down >= self.limit(count)
     }
 
+    /// Whether a canary may be about to return healthy.
+    fn awaits_first_start(self, count: Count) -> bool {
+        self.trial(count).is_some() && count.starting > 0
+    }
+
     /// How many more hosts may start emptying.
     pub fn vacancies(self, count: Count) -> u32 {
+        if self.awaits_first_start(count) {
+            return 0;
+        }
         let emptying = self.terms.max_emptying.unwrap_or(u32::MAX).saturating_sub(count.emptying);
         self.limit(count)
             .saturating_sub(count.down())
@@ -386,14 +415,21 @@ impl<'v> Standing<'v> {
                 && !rests(host)
         };
         let room = self.limit(count).saturating_sub(count.down() - count.retrying);
-        let room = if self.is_soaking(count) { 0 } else { room.min(count.retrying) };
+        let room = if self.is_soaking(count) || self.awaits_first_start(count) {
+            0
+        } else {
+            room.min(count.retrying)
+        };
         self.active().filter(is_due).take(room as usize)
     }
 
     /// Why a waiting host can have no turn now, whatever its guests need.
     pub fn blocker(self, host: &HostEntry) -> Option<Blocker> {
         let Some(reason) = self.obstacle(host) else {
-            return last_copy(self.view, host).or_else(|| too_many(self.view, host));
+            let mut owed = host.intent.owed_starts();
+            return (owed.find_map(|stay| self.view.blocker_of_stay(host, stay)))
+                .or_else(|| last_copy(self.view, host))
+                .or_else(|| too_many(self.view, host));
         };
         Some(Blocker { guest: String::new(), host: host.name.clone(), reason })
     }

@@ -27,6 +27,9 @@ pub struct Stay {
     /// Of the rollout's shutdown. A guest that is locked without one was off before.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shutdown: Option<Epoch>,
+    /// Of an earlier rollout's shutdown, which it found the guest off under. That is owed nothing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub found_off: Option<Epoch>,
     /// The stamp of the intent that locked it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub locked_at: Option<Stamp>,
@@ -48,9 +51,21 @@ impl Stay {
     pub fn is_owed(&self) -> bool {
         self.stage != StayStage::Over && self.shutdown.is_some()
     }
+
+    /// The ledger hears of a shutdown only afterwards, and of each before it locks the guest.
+    pub fn may_be_owed(&self) -> bool {
+        self.is_owed() || self.stage != StayStage::Over && self.locked_at.is_none()
+    }
 }
 
 impl Intent {
+    /// The stays that have outlasted their turns, and whose guests may have yet to be started.
+    pub fn owed_starts(&self) -> impl Iterator<Item = &Stay> {
+        let is_due =
+            |stay: &&Stay| stay.may_be_owed() && self.cordon_for_turn(stay.rollout).is_none();
+        self.stays.iter().filter(|_| !self.retired).filter(is_due)
+    }
+
     pub fn stay(&self, guest: GuestId) -> Option<&Stay> {
         self.stays.iter().find(|stay| stay.guest == guest)
     }
@@ -156,13 +171,39 @@ impl View {
         owed.filter_map(|stay| Some(self.guests.get(&stay.guest)?.facts.name.clone())).collect()
     }
 
-    /// The stays that a rollout must see to their end, unless their hosts have failed or are away.
+    /// The stays that a rollout must see to their end, unless their hosts have failed or are retired.
     pub fn ending_stays(&self, rollout: DrainId) -> impl Iterator<Item = (&HostEntry, &Stay)> {
         let hosts = self.hosts_with_stays.iter().map(|name| &self.hosts[name]);
-        let hosts =
-            hosts.filter(move |it| it.is_up() && it.intent.cordon_for_turn(rollout).is_none());
+        let hosts = hosts
+            .filter(move |it| !it.intent.retired && it.intent.cordon_for_turn(rollout).is_none());
         let stays = hosts.flat_map(|host| host.intent.stays.iter().map(move |stay| (host, stay)));
-        stays.filter(move |(_, stay)| stay.rollout == rollout && stay.stage != StayStage::Over)
+        stays.filter(move |(host, stay)| {
+            stay.rollout == rollout
+                && (stay.may_be_owed() || host.is_up() && stay.stage != StayStage::Over)
+        })
+    }
+
+    /// Why one of those does not get on.
+    pub fn blocker_of_start(&self, host: &HostEntry, stay: &Stay) -> Option<Blocker> {
+        if host.is_up() {
+            return self.blocker_of_stay(host, stay);
+        }
+        let guest = self.guests.get(&stay.guest).map(|it| it.facts.name.clone());
+        let reason = format!("it is to be started, but {}", host.why_away());
+        Some(Blocker { guest: guest.unwrap_or_default(), host: host.name.clone(), reason })
+    }
+
+    /// Why the guest must not be shut down while another of its spread group is off for a patch.
+    pub fn rival_of_stay(&self, host: &HostEntry, guest: GuestId) -> Option<String> {
+        let group = &self.rules.of(guest).spread.as_ref()?.group;
+        let is_off = |(id, place): &(GuestId, &str)| {
+            let owes = |it: &HostEntry| it.intent.stay(*id).is_some_and(Stay::may_be_owed);
+            *place != host.name && self.host_is(place, |it| !it.intent.retired && owes(it))
+        };
+        let places =
+            self.rules.group(group).filter_map(|id| Some((id, &*self.guests.get(&id)?.host)));
+        let (rival, _) = places.into_iter().find(is_off)?;
+        Some(format!("{} of its spread group is off for a patch", self.guests[&rival].facts.name))
     }
 
     /// A guest that another rollout's failed patch keeps off. Only an operator knows that it is over.

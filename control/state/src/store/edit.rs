@@ -134,7 +134,7 @@ impl<'a> Edit<'a> {
         self.writes.get(key)?.as_deref()
     }
 
-    pub(crate) fn written<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
+    pub fn written<T: DeserializeOwned>(&self, key: &Key) -> Option<T> {
         serde_json::from_slice(self.value_of(key)?).ok()
     }
 

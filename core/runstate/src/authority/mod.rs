@@ -102,6 +102,7 @@ impl Authority {
         self.receipts.advance(now);
         self.lapse(|hold| hold.until.is_some_and(|until| until <= now));
         self.give_up_shutdown_if_due();
+        self.press_again_if_due(now.saturating_sub(elapsed));
         self.start_if_due();
     }
 

@@ -14,6 +14,9 @@ const STARTER: &str = "start";
 /// A guest that powers off so long after it should have may still be obeying its button.
 const LATE_BY: Duration = Duration::from_secs(600);
 
+/// A guest that is booting misses a press, and nobody is awake to repeat a rollout's.
+const PRESS_EVERY: Duration = Duration::from_secs(30);
+
 /// A shutdown that was called off after its press is kept as that of a move which has ended. So
 /// release 0.5.0 too starts the guest again.
 const NO_MOVE: AttemptId = AttemptId(0);
@@ -49,6 +52,13 @@ impl Shutdown {
     /// Whether this attempt has ordered it, and nobody has called it off.
     pub fn is_for(&self, attempt: AttemptId) -> bool {
         self.for_move.is_some_and(|(id, _)| id == attempt)
+    }
+
+    /// When a rollout's button is next pressed, counted back from the time at which it is given up.
+    fn next_press_after(&self, clock: Duration) -> Option<Duration> {
+        let until = self.until.filter(|_| self.is_for_patch)?;
+        let presses = until.checked_sub(clock)?.as_nanos().checked_sub(1)? / PRESS_EVERY.as_nanos();
+        (presses > 0).then(|| until - PRESS_EVERY.saturating_mul(presses as u32))
     }
 
     fn note_press(&mut self) {
@@ -126,10 +136,11 @@ impl State {
 
     /// When a shutdown next changes by itself.
     pub(crate) fn shutdown_timer(&self) -> Option<Duration> {
-        let Shutdown { until, cut_at, for_move, .. } = self.shutdown?;
+        let shutdown @ Shutdown { until, cut_at, for_move, .. } = self.shutdown?;
         until
             .into_iter()
             .chain(cut_at)
+            .chain(shutdown.next_press_after(self.clock))
             .chain(for_move.map(|(_, at)| at))
             .filter(|at| *at > self.clock)
             .min()
@@ -289,6 +300,13 @@ impl Authority {
             (shutdown.until, shutdown.cut_at, shutdown.may_obey_until) = (None, None, None);
             // A panic is no answer to a button.
             shutdown.for_move.take_if(|_| has_panicked);
+        }
+    }
+
+    pub(super) fn press_again_if_due(&mut self, since: Duration) {
+        let State { shutdown: Some(shutdown), clock, .. } = &mut self.state else { return };
+        if shutdown.next_press_after(since).is_some_and(|at| at <= *clock) {
+            shutdown.is_pressed = false;
         }
     }
 

@@ -241,7 +241,8 @@ pub fn verdict(rollout: &Rollout) -> Result<(), Unfinished> {
         lines.push(format!("the rollout is {}{detail}", word(&rollout.state)));
     }
     lines.extend(rollout.hosts_in(TurnState::Failed).map(outcome));
-    let has_doubts = rollout.state == RolloutState::Cancelled && !rollout.blockers.is_empty();
+    let is_over = matches!(rollout.state, RolloutState::Done | RolloutState::Cancelled);
+    let has_doubts = is_over && !rollout.blockers.is_empty();
     if rollout.state == RolloutState::Blocked || has_doubts {
         lines.push(blockers(&rollout.blockers).to_string());
     }

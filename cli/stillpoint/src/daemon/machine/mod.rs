@@ -30,7 +30,7 @@ pub use self::folder::open_folder;
 pub use self::foreign_vms::ForeignVms;
 pub use self::reserves::spare_threads;
 pub use self::shared::SharedMachine;
-pub use self::shutdown::{OnShutdown, Watch, hold_up_shutdown};
+pub use self::shutdown::{OnShutdown, Watch, has_begun as has_shutdown_begun, hold_up_shutdown};
 use super::qemu::QemuWatch;
 
 const TRIAL_BUDGET: Duration = Duration::from_secs(5);

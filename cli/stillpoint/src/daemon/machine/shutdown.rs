@@ -27,7 +27,7 @@ const BEGUN: &str = "/run/stillpoint-shutdown/begun";
 /// The daemon leaves its [`Watch`] there, since its settings and key may not be readable later.
 const FOLDER: &str = "/run/stillpoint-shutdown";
 const WATCH: &str = "host.json";
-/// The guests that are off for a patch, and come back after the reboot.
+/// The pinned guests that are off, and come back so after the reboot.
 const STAYING: &str = "staying.json";
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
@@ -88,7 +88,7 @@ fn find<T: serde::de::DeserializeOwned>(name: &str) -> Option<T> {
 pub fn hold_up_shutdown() {
     let watch = find::<Watch>(WATCH);
     let next = match watch.as_ref().map_or(OnShutdown::Wait, |watch| watch.on_shutdown) {
-        OnShutdown::Drain => "They are being moved; `stillpoint drain list` shows how that goes",
+        OnShutdown::Drain => "`stillpoint drain list` shows how they are moved, or why not",
         OnShutdown::Wait => "Move them with `stillpoint drain`",
         OnShutdown::Proceed => return,
     };
