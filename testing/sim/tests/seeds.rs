@@ -182,14 +182,6 @@ fn a_rollout_that_has_only_canaries_is_blocked_by_a_vm_that_has_not_come_back() 
     assert!(campaign.failures.is_empty(), "{campaign}");
 }
 
-/// See `journal/bugs/rollout-seeds-with-vms-that-stay.md`.
-#[test]
-#[should_panic(expected = "a rollout has left t8 shut down")]
-fn a_vm_that_is_powering_off_for_a_patch_comes_back_after_every_host_has_lost_power() {
-    let campaign = run_seeds(run_night, 73_014_052..73_014_053, 1, 1);
-    assert!(campaign.failures.is_empty(), "{campaign}");
-}
-
 #[test]
 fn a_seed_replays_exactly_on_any_thread_with_or_without_a_trace() {
     for seed in 0..25 {

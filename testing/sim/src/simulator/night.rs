@@ -111,6 +111,15 @@ impl Knowledge {
     }
 }
 
+/// Whether a blocker asks the operator to get the guest running.
+fn is_named(rollout: &Rollout, tenant: &Tenant) -> bool {
+    rollout.blockers.iter().any(|it| it.guest == tenant.name && it.reason.contains("to be started"))
+}
+
+fn is_starting(host: &RolloutHost) -> bool {
+    !host.cordoned && !host.shut_down.is_empty()
+}
+
 async fn insist<T, F: Future<Output = Result<T>>>(call: impl Fn() -> F) -> Result<T> {
     loop {
         match call().await {
@@ -391,6 +400,11 @@ impl Night {
             match rollout.state {
                 // It holds up its rack in other rollouts, and keeps its pinned guests off.
                 RolloutState::Done if has_a_host_down => {}
+                // A repair has started its guests only after the end.
+                RolloutState::Done if !rollout.blockers.is_empty() => {
+                    self.start_those_named(&rollout).await
+                }
+                RolloutState::Done if rollout.hosts.iter().any(is_starting) => {}
                 RolloutState::Done => return self.judge_end(&rollout),
                 RolloutState::Paused | RolloutState::Halted => {
                     self.seen.lock().gates.halts += 1;
@@ -405,7 +419,7 @@ impl Night {
                             tenant.recover_if_it_awaits_a_word().await;
                             tenant.as_it_is_now().end_doubt().await;
                         }
-                        join_all(self.tenants.iter().map(|it| it.give_up_if_in_doubt())).await;
+                        self.start_those_named(&rollout).await;
                         self.resume(None).await;
                         progress = Instant::now();
                     }
@@ -414,6 +428,13 @@ impl Night {
             }
         }
         stage.fail(format_args!("the rollout never ended: {:?}", self.read().await));
+    }
+
+    async fn start_those_named(&self, rollout: &Rollout) {
+        for tenant in self.tenants.iter().filter(|it| is_named(rollout, it)) {
+            tenant.as_it_is_now().end_doubt().await;
+            tenant.as_it_is_now().start_by_hand().await;
+        }
     }
 
     /// `running` means that something can get on. `still` is how it has stood, and since when.

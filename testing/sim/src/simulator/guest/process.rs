@@ -20,6 +20,7 @@ use crate::simulator::costs::{Cost, Stretch};
 use crate::simulator::disk::Platter;
 use crate::simulator::local_disks::OpenDisks;
 use crate::simulator::stage::{Stage, note};
+use crate::simulator::tenants::Wishes;
 use crate::simulator::truth::Truth;
 
 const RESET_TAKES: Duration = Duration::from_millis(2);
@@ -270,9 +271,8 @@ impl Copy {
     /// Only tenants' guests have a button.
     fn work_button(&mut self) {
         if let Some(Switch::Press(stamp)) = self.state().switch_due()
-            && let Some(delay) = self.truth.tenants.with(&self.shape.name, |wishes| {
-                wishes.obeys_after.replace(wishes.obeys_after.unwrap_or(RESET_TAKES))
-            })
+            && let Some(delay) =
+                self.truth.tenants.with(&self.shape.name, |wishes| wishes.press(stamp))
         {
             self.authority.pressing_button(stamp);
             self.authority.button_pressed(stamp);
@@ -343,6 +343,11 @@ impl Copy {
         self.reset_done += time;
         if self.reset_done == RESET_TAKES {
             (self.reset_done, self.powers_off_after) = (Duration::ZERO, None);
+            let fails = |it: &mut Wishes| std::mem::take(&mut it.fails_next_boot);
+            if self.truth.tenants.with(&self.shape.name, fails) == Some(true) {
+                self.stage.mark("stay: a boot fails");
+                return self.authority.power_off("a start that failed (its disk is missing)");
+            }
             self.vcpus.reset(&mut self.memory, &self.stage.dice);
             self.authority.reset_finished();
         }

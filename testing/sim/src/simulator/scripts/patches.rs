@@ -151,3 +151,18 @@ fn a_host_of_0_5_1_is_judged_by_its_heartbeats() {
         assert_eq!(scene.rollout(&id).await.state, RolloutState::Done);
     });
 }
+
+#[test]
+fn a_host_whose_heartbeats_no_longer_arrive_is_not_done() {
+    play(|scene| async move {
+        let (id, _) = scene.hand_out_b().await;
+        scene.record(B, Harm::HostDisturbed, ms(20_000));
+        scene.fleet.wires.lose_all("h1>heartbeat", ms(20_000));
+        scene.fault(Kind::KillHost, B, ms(100)).await.await.unwrap();
+        sleep(ms(2000)).await;
+        scene.finish_b(&id, false, false).await.unwrap();
+        sleep(ms(12_000)).await;
+        scene.assert_b_is(&id, TurnState::Patching, "no_controller").await;
+        scene.until_b_is(&id, TurnState::Done).await;
+    });
+}

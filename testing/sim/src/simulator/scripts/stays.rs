@@ -1,5 +1,7 @@
 //! Pinned guests that stay on host B, shut down, through its patch.
 
+mod returns;
+
 use stillpoint_runstate::{Answer, Command, RunState};
 
 use super::*;
@@ -53,6 +55,15 @@ impl Scene {
                 seen => assert!(began.elapsed() < ms(400_000), "it never got there: {seen:?}"),
             }
             sleep(ms(100)).await;
+        }
+    }
+
+    /// As a runner does, until a copy on B passes the test.
+    async fn follow_until(&self, id: &str, test: impl Fn(&Copy) -> bool) {
+        tokio::select! {
+            biased;
+            _ = self.until_copy(B, test) => {}
+            _ = self.until_rollout(id, |_| false) => {}
         }
     }
 
@@ -391,7 +402,7 @@ fn the_intent_to_start_outlives_a_power_cut_before_the_ledger_has_heard_of_the_s
     play_on_etcd(|scene| async move {
         let vm = scene.pin_to_b("vm", Some(ms(0))).await;
         let id = scene.roll_b(false).await.id;
-        scene.until_copy(B, |copy| copy.state().shutdown.is_some()).await;
+        scene.follow_until(&id, |copy| copy.state().shutdown.is_some()).await;
         scene.fault(Kind::KillController, CONTROLLER, ms(4000)).await;
         sleep(ms(2000)).await;
         scene.reboot_b_slowly().await;
@@ -407,7 +418,7 @@ fn its_owner_can_start_it_or_withdraw_the_permission_until_the_host_is_ready() {
         let (vm, slow) =
             (scene.pin_to_b("vm", Some(ms(0))).await, scene.pin_to_b("slow", Some(ms(8000))).await);
         let id = scene.roll_b(false).await.id;
-        scene.until_copy(B, |copy| copy.state().is_off()).await;
+        scene.follow_until(&id, |copy| copy.state().is_off()).await;
         vm.send(START).await.unwrap();
         scene.until_blocked_by(&id, "a caller has started it").await;
         sleep(ms(30_000)).await;
@@ -449,7 +460,9 @@ fn no_guest_is_shut_down_while_its_host_cannot_store_the_intent_to_start_it() {
         let full = &scene.node(B).disk.troubles.full;
         full.fetch_add(1, Relaxed);
         let id = scene.roll_b(false).await.id;
-        sleep(ms(30_000)).await;
+        for _ in 0..30 {
+            scene.after(1000, &id).await;
+        }
         assert_eq!(vm.wishes(|it| it.shutdowns), 0);
         full.fetch_sub(1, Relaxed);
         scene.until_rollout(&id, |it| it.hosts[0].state == TurnState::Ready).await;

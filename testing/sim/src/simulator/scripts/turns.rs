@@ -1,12 +1,16 @@
 //! Whose turn it is: racks, vetoes, soaks, retries and skips.
 
+mod repeats;
+mod shutdowns;
+mod standstills;
+
 use super::*;
 use crate::simulator::operator::OWNER;
 
-const C: &str = "h2";
+pub(super) const C: &str = "h2";
 const D: &str = "h3";
 
-fn rolling(hosts: &[&str], max_hosts_down: u32) -> NewRollout {
+pub(super) fn rolling(hosts: &[&str], max_hosts_down: u32) -> NewRollout {
     let hosts = hosts.iter().map(|host| host.to_string()).collect();
     NewRollout { hosts, max_hosts_down: Some(max_hosts_down), ..NewRollout::default() }
 }
@@ -15,7 +19,7 @@ fn one_per_rack(order: NewRollout) -> NewRollout {
     NewRollout { max_down_per: [(RACK.into(), 1)].into(), ..order }
 }
 
-fn named(rollout: &Rollout, state: TurnState) -> Vec<&str> {
+pub(super) fn named(rollout: &Rollout, state: TurnState) -> Vec<&str> {
     rollout.hosts_in(state).map(|host| &*host.name).collect()
 }
 
@@ -28,7 +32,7 @@ impl Scene {
         self.operator.ask("roll", |api| async move { api.start_rollout(order, OWNER).await }).await
     }
 
-    async fn after(&self, time: u64, id: &str) -> Rollout {
+    pub(super) async fn after(&self, time: u64, id: &str) -> Rollout {
         sleep(ms(time)).await;
         self.rollout(id).await
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stillpoint_api::{BY_ITSELF, IfPinned, LogEvent, NewGuest};
 use stillpoint_checker::Nanos;
-use stillpoint_runstate::{Command, Epoch, Request, RunState, State, Tenure};
+use stillpoint_runstate::{Command, DOUBT_HOLDER, Epoch, Request, RunState, State, Tenure};
 
 use crate::simulator::guest::Copy;
 use crate::simulator::stage::Stage;
@@ -21,14 +21,20 @@ pub struct Wishes {
     pub may_be_shut_down: bool,
     /// Its owner has given that permission. A withdrawal cannot call back a patch that has begun.
     pub was_allowed_to_stay: bool,
-    /// How long it takes to obey its power button. None if it ignores the next press.
+    /// How long it takes to obey its power button. None if it ignores the next shutdown.
     pub obeys_after: Option<Duration>,
+    ignored: Option<Epoch>,
+    /// As if it were booting.
+    pub misses_next_press: bool,
     /// Its owner may have had it shut down, and has not started it since.
     is_wanted_off: bool,
     /// Its owner was told that this outlives the host.
     pub is_off_for_good: bool,
-    /// The rollout's shutdown was its latest when it was last seen.
+    /// A rollout has shut it down, and since then it has neither booted nor been shut down by its owner.
     pub is_owed_a_start: bool,
+    /// The boot that a rollout next asks for fails, as with a disk that is missing.
+    pub breaks_in_its_patch: bool,
+    pub fails_next_boot: bool,
     pub shutdowns: u32,
     pub shut_down_at: Nanos,
     /// When the log last said that it is lost, or was not started.
@@ -45,6 +51,15 @@ pub struct Wishes {
 }
 
 impl Wishes {
+    /// How soon it obeys a press for the shutdown with this stamp, if it does.
+    pub fn press(&mut self, stamp: Epoch) -> Option<Duration> {
+        if self.obeys_after.is_none() {
+            (self.obeys_after, self.ignored) = (Some(Duration::from_millis(2)), Some(stamp));
+        }
+        let is_missed = std::mem::take(&mut self.misses_next_press);
+        self.obeys_after.filter(|_| !is_missed && self.ignored != Some(stamp))
+    }
+
     fn check_notice(&self, stage: &Stage, copy: &Copy, deed: &str) {
         let Some(notice) = self.notice else { return };
         let is_long_ago = |at: &Nanos| Duration::from_nanos(stage.now() - at) >= notice;
@@ -121,6 +136,7 @@ impl Judge {
         let is_tenants = self.with(&copy.shape.name, |wishes| match request.command {
             Command::Shutdown { force, .. } if is_rollouts => {
                 (wishes.shutdowns, wishes.shut_down_at) = (wishes.shutdowns + 1, stage.now());
+                wishes.is_owed_a_start = true;
                 // It has ignored its owner's shutdown until that was given up.
                 if before.shutdown.is_some_and(|it| !it.is_pending()) {
                     (wishes.is_wanted_off, wishes.is_off_for_good) = (false, false);
@@ -141,6 +157,8 @@ impl Judge {
             }
             Command::Start { .. } if is_rollouts => {
                 stage.mark("stay: a rollout starts a guest again");
+                wishes.fails_next_boot =
+                    before.is_off() && std::mem::take(&mut wishes.breaks_in_its_patch);
                 if wishes.is_wanted_off || wishes.is_off_for_good {
                     stage.fail(format_args!(
                         "P8: a rollout starts {copy}, which its owner wants off"
@@ -151,9 +169,10 @@ impl Judge {
                 if before.shutdown.is_some_and(|it| it.is_for_patch) {
                     stage.mark("stay: an owner's shutdown cancels the start");
                 }
-                wishes.is_wanted_off = true;
+                (wishes.is_wanted_off, wishes.is_owed_a_start) = (true, false);
             }
             Command::Start { .. } | Command::Reboot => {
+                wishes.fails_next_boot = false;
                 (wishes.is_wanted_off, wishes.is_off_for_good) = (false, false);
             }
             _ => {}
@@ -175,12 +194,17 @@ impl Judge {
             if !std::mem::replace(&mut wishes.was_leaving, is_leaving) && is_leaving {
                 wishes.check_notice(stage, copy, "moved");
             }
-            // Its own mark is not trusted, since a bug could drop that.
+            // A fault may undo its owner's start or shutdown, and bring the rollout's back.
             if state.shutdown.is_some_and(|it| it.is_for_patch) {
                 wishes.last_shutdown = state.shutdown.map(|it| it.epoch);
             }
-            wishes.is_owed_a_start = state.run_state() == RunState::Stopped
+            wishes.is_owed_a_start |= state.run_state() == RunState::Stopped
                 && state.shutdown.is_some_and(|it| Some(it.epoch) == wishes.last_shutdown);
+            let is_in_doubt = state.holds.iter().any(|hold| hold.holder == DOUBT_HOLDER);
+            let is_stopping = state.pending_shutdown().is_some() && !state.is_restarting();
+            // Its owner's hold keeps a guest that has been started from its boot.
+            let is_kept = state.run_state() != RunState::Stopped && state.is_at_rest();
+            wishes.is_owed_a_start &= is_in_doubt || is_stopping || state.is_off() && !is_kept;
         };
         if state.tenure.has_right() {
             self.with(&copy.shape.name, follow);

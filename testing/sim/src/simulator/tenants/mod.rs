@@ -12,7 +12,7 @@ use stillpoint_handoff::GuestId;
 use stillpoint_runstate::{Answer, Command, DOUBT_HOLDER, RunState};
 use tokio::time::sleep;
 
-pub use self::judge::Judge;
+pub use self::judge::{Judge, Wishes};
 use super::clients::RETRY_AFTER;
 use super::faults::Kind;
 use super::fleet::{Fleet, GUEST_BYTES};
@@ -66,7 +66,10 @@ impl Tenant {
             }
             let is_deaf = number == 0 && dice.percent(5);
             let obeys_after = (!is_deaf).then(|| dice.millis(1500));
-            tenants.extend(Self::create(operator, guest, obeys_after).await);
+            let tenant = Self::create(operator, guest, obeys_after).await;
+            let breaks = dice.percent(15);
+            tenant.iter().for_each(|it| it.wishes(|wishes| wishes.breaks_in_its_patch = breaks));
+            tenants.extend(tenant);
         }
         tenants
     }
@@ -95,7 +98,7 @@ impl Tenant {
         &self.operator.fleet
     }
 
-    pub fn wishes<T>(&self, look: impl FnOnce(&mut judge::Wishes) -> T) -> T {
+    pub fn wishes<T>(&self, look: impl FnOnce(&mut Wishes) -> T) -> T {
         self.fleet().truth.tenants.with(&self.name, look).expect("the judge knows every tenant")
     }
 
@@ -172,27 +175,16 @@ impl Tenant {
         }
     }
 
-    /// If the ledger and its host have both forgotten it, only an operator can say that it is off.
-    pub async fn give_up_if_in_doubt(&self) {
-        let (fleet, id) = (self.fleet(), self.id.to_string());
-        if (fleet.storm.ledger_forgot() || self.is_lost_with_its_stops())
-            && fleet.profile.faults.contains(&Kind::WipeHost)
-            && fleet.copies_of(self.id).next().is_none()
-        {
-            fleet.stage.mark("stay: a guest in doubt is deleted");
-            fleet.truth.allow_deletion(self.id);
-            self.wishes(|wishes| wishes.is_owed_a_start = false);
-            let delete = |api: Arc<dyn FleetService>| async move {
-                api.guest_call(&id, GuestCall::Delete).await
-            };
-            drop(self.operator.ask("delete", delete).await);
-        }
+    fn is_owed_a_start(&self) -> bool {
+        let own = self.as_it_is_now().id;
+        self.fleet().copies_of(own).for_each(|process| process.inspect(|_| ()));
+        self.wishes(|wishes| wishes.is_owed_a_start)
     }
 
     /// Once the rollout has ended, it must have started all that it has shut down.
     pub async fn see_it_start(&self) {
         let (fleet, began) = (self.fleet(), tokio::time::Instant::now());
-        while self.wishes(|wishes| wishes.is_owed_a_start) {
+        while self.is_owed_a_start() {
             if let Some(excuse) = self.excuse() {
                 return fleet.stage.mark(format_args!("stay: it is not started, since {excuse}"));
             } else if began.elapsed() > TIME_TO_START {
@@ -205,23 +197,16 @@ impl Tenant {
         }
     }
 
-    /// The copies of its stops outlast one old disk, and no more.
-    fn is_lost_with_its_stops(&self) -> bool {
-        let fleet = self.fleet();
-        let (since, named_at) = self.wishes(|it| (it.shut_down_at, it.named_at));
-        let wiped = fleet.hosts.iter().filter(|it| fleet.was_wiped(&it.name, |at| *at >= since));
-        wiped.count() > 1 && named_at >= Some(since) && fleet.copies_of(self.id).next().is_none()
-    }
-
+    /// Each rests on what has befallen this guest's own host or records since its shutdown.
     fn excuse(&self) -> Option<&'static str> {
         let fleet = self.fleet();
         let home = fleet.hosts.iter().find(|host| self.wishes(|it| it.home == host.name))?;
-        if home.is_written_off() || self.operator.has_tried_to_retire(&home.name) {
-            Some("its host is gone")
-        } else if fleet.storm.ledger_forgot() && fleet.lost_all_records_since(0, &[]) {
+        let (since, named_at) = self.wishes(|it| (it.shut_down_at, it.named_at));
+        let is_gone = home.is_written_off() || self.operator.has_tried_to_retire(&home.name);
+        if is_gone && named_at >= Some(since) {
+            Some("its host is gone, and it is named")
+        } else if fleet.lost_all_records_since(since, &[]) {
             Some("every record of it is lost")
-        } else if self.is_lost_with_its_stops() {
-            Some("it is lost with several disks that had its shutdown, and is named")
         } else {
             None
         }

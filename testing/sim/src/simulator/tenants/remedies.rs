@@ -22,6 +22,24 @@ impl Tenant {
         }
     }
 
+    /// For a guest that a blocker names as not started.
+    pub async fn start_by_hand(&self) {
+        if self.fleet().copies_of(self.id).next().is_some() {
+            self.fleet().stage.mark("stay: the operator starts a guest that is named");
+            return drop(self.send(Command::Start { after: None }).await);
+        }
+        self.fleet().stage.mark("stay: the operator recovers a guest that is named");
+        self.boot_afresh().await;
+    }
+
+    async fn boot_afresh(&self) {
+        let (id, request_id) = (self.id.to_string(), Some(self.operator.name("recover")));
+        let powered_off = self.operator.powered_off();
+        let order = Recover { afresh: true, powered_off, request_id, ..Recover::default() };
+        let boot = |api: Arc<dyn FleetService>| async move { api.recover_guest(&id, order).await };
+        drop(self.operator.ask("boot afresh", boot).await);
+    }
+
     /// A guest comes back with such a hold if nobody can vouch for its stops.
     pub async fn end_doubt(&self) {
         let Some(process) = self.fleet().copies_of(self.id).next() else { return };
@@ -46,11 +64,7 @@ impl Tenant {
             |it: &LogEvent| it.detail.as_ref().is_some_and(|it| it.contains("--powered-off"));
         if log.is_ok_and(|page| page.events.iter().any(asks)) {
             self.fleet().stage.mark("stay: a guest waits for the word that a host is off");
-            let (id, request_id) = (self.id.to_string(), Some(self.operator.name("recover")));
-            let order = Recover { afresh: true, powered_off, request_id, ..Recover::default() };
-            let boot =
-                |api: Arc<dyn FleetService>| async move { api.recover_guest(&id, order).await };
-            drop(self.operator.ask("boot afresh", boot).await);
+            self.boot_afresh().await;
         }
     }
 }

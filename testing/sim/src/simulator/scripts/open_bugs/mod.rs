@@ -3,7 +3,6 @@
 
 mod disks;
 mod moves;
-mod nights;
 mod records;
 mod reports;
 
