@@ -15,12 +15,12 @@ libvirt takes no part in a protocol, so each of its answers may be out of date w
 4. Stream. Require "completed" from **both** ends. libvirt's reason for the pause says whether the guest is to run.
 5. **Freeze their process.**
 6. **Confirm** that it was not resumed: no resume event since step 1, on an unbroken connection, and no command under way.
-7. Compare both memories, and mend ours.
+7. Have our QEMU take the disks and let go of them again. Compare both memories, and mend ours.
 8. Write the commit.
 9. Look that ours still lives. Kill theirs, and wait until it has exited or each of its threads is exiting in the kernel.
 10. List the guest as Stillpoint's. Take the locks, give our copy the right, and remove the definition and the record.
 
-Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it, end ours, lift the bar, and remove the record.
+Before the commit, a failure or a restart of either daemon undoes it: thaw, cancel the stream, resume the guest if the stream has stopped it or else have its QEMU lock its images, end ours, lift the bar, and remove the record.
 If ours dies after the commit while theirs lives, take the commit back on disk, and then do the same.
 
 ## Export
@@ -28,8 +28,8 @@ If ours dies after the commit while theirs lives, take the commit back on disk, 
 1. Give every refusal. Subscribe to events. Write the record, with the run state. Take no more commands for the guest.
 2. Define the domain **with the bar,** and create it, paused and waiting for a stream.
 3. Copy. Stop, compare all that was sent, seal, and only then send the devices. The supervisor does the last two in one step.
-4. Wait until theirs has loaded or exited. **Never kill it from here on.**
-5. Resume it, if the guest ran. Write the commit.
+4. Wait until theirs has loaded or exited. **From here on, kill it only when it is frozen and confirmed.**
+5. Resume it if the guest ran, or else have it lock its images. Write the commit. [If it refuses](when-libvirt-refuses.md), the export is undone.
 6. End ours, unlist the guest, lift the bar, set the autostart, and remove the record.
 
 Before the seal, a failure kills theirs, and ours runs on. After it, ours runs again only if theirs has exited, and step 6 of the import confirms that nobody resumed it.
@@ -50,7 +50,7 @@ Commands are `virsh resume`, `suspend` and `start`, autostart, and a boot by Sti
 | 3 | 66,970 |
 | 6 | 350,337 |
 
-No rule is broken. `stillpoint-sim takeover --planted NAME` shows the trace for each of twelve wrong orders, and a test requires that all are caught.
+No rule is broken. `stillpoint-sim takeover --planted NAME` shows the trace for each of fifteen wrong orders, and a test requires that all are caught.
 Two of those were at first caught for the wrong reason: one never killed their QEMU, and one ran a paused guest. Only their traces showed that.
 
 ## The driver

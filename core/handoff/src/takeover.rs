@@ -9,6 +9,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Holds a copy that is [`Ours::Doubted`].
+pub const DOUBTING_HOLDER: &str = "a handoff with libvirt that left this copy in doubt";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
@@ -22,7 +25,8 @@ pub enum Direction {
 pub struct Record {
     pub direction: Direction,
     pub is_committed: bool,
-    /// Whether the guest is to run, and not to be paused. An import learns that at its commit.
+    /// Whether the guest is to run, and not to be paused. An import learns that at its commit. After
+    /// an export's commit, it has run under libvirt.
     pub runs: bool,
 }
 
@@ -39,7 +43,8 @@ pub enum Ours {
     Owner,
     /// It has stopped, and libvirt's QEMU may have the end of its stream.
     Sealed,
-    /// It may be the last whole copy, and may be stale. Only an operator can run or end it.
+    /// It may be the last whole copy, and may be stale. Only an operator can run or end it. It is off
+    /// if its disks show that it is stale.
     Doubted,
 }
 
@@ -68,8 +73,10 @@ pub enum State {
     /// It waits for our stream, and ends by itself if that fails.
     Incoming,
     Running,
-    /// By a user, or since it was created.
+    /// By a user, or asleep.
     Paused,
+    /// It has been paused since it loaded our stream, or sent its own, and so has no lock on its images.
+    Unlocked,
     /// By our stream.
     Stopped,
 }
@@ -117,6 +124,30 @@ pub struct View {
     pub domain: Option<Domain>,
     /// Stillpoint has the guest, and may boot it once the record is gone.
     pub is_listed: bool,
+    /// Their QEMU has refused to run, or to take its images, for as long as this daemon waits.
+    pub is_refused: bool,
+}
+
+/// Of a handoff whose record is gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    Done,
+    /// Its first owner has the guest.
+    Undone,
+    Doubted,
+    /// Stillpoint has the guest, but no copy of it.
+    Lost,
+}
+
+impl View {
+    pub fn outcome(&self) -> Outcome {
+        match self.ours {
+            Ours::Doubted => Outcome::Doubted,
+            Ours::Gone if self.is_listed => Outcome::Lost,
+            _ if self.is_listed == (self.record.direction == Direction::Import) => Outcome::Done,
+            _ => Outcome::Undone,
+        }
+    }
 }
 
 /// Each may be repeated. One that fails changes nothing, but may lose the [`Watch`].
@@ -133,7 +164,8 @@ pub enum Step {
 
     /// Start our QEMU for a stream. That proves our access to the disks, and takes no locks.
     LaunchOurs,
-    /// Copy every page that differs from their frozen memory into ours.
+    /// Copy every page that differs from their frozen memory into ours, and prove that our QEMU can
+    /// take the disks.
     Mend {
         runs: bool,
     },
@@ -164,6 +196,8 @@ pub enum Step {
         runs: bool,
     },
     ResumeTheirs,
+    /// Have it take its images, and stay paused.
+    LockTheirs,
     KillTheirs,
 }
 
@@ -228,7 +262,10 @@ fn undo_import(view: &View) -> Step {
         None => Step::Wait,
         // It could yet complete, and leave the guest stopped for good.
         Some(Domain { stream: Stream::Active, .. }) => Step::CancelStream,
+        // Our copy may be what is in its way, so it is asked again once that has gone.
+        Some(_) if view.is_refused => leave_to_libvirt(view),
         Some(Domain { state: State::Stopped, .. }) => Step::ResumeTheirs,
+        Some(Domain { state: State::Unlocked, .. }) => Step::LockTheirs,
         Some(_) => leave_to_libvirt(view),
     }
 }
@@ -248,7 +285,7 @@ fn import_without_theirs(view: &View) -> Step {
 
 fn export(view: &View) -> Step {
     let Record { is_committed, runs, .. } = view.record;
-    let commit = Step::Write(Record { is_committed: true, ..view.record });
+    let commit = |runs| Step::Write(Record { is_committed: true, runs, ..view.record });
     match (view.ours, view.theirs, view.watch) {
         (Ours::Owner, Theirs::Gone, Watch::Begun) => Step::LaunchTheirs,
         (Ours::Owner | Ours::Doubted, Theirs::Gone, _) => Step::Forget,
@@ -256,17 +293,30 @@ fn export(view: &View) -> Step {
         // It has not had the devices, so it cannot have run.
         (Ours::Owner, ..) => Step::KillTheirs,
 
+        // Theirs has run, so ours is stale.
+        _ if is_committed && runs => leave_to_libvirt(view),
         // `virsh resume` runs theirs from the instant at which it has loaded.
-        (Ours::Sealed, Theirs::Gone, Watch::Launched) => Step::Confirm { runs },
+        (Ours::Sealed, Theirs::Gone, Watch::Launched)
+        | (Ours::Sealed, Theirs::Gone | Theirs::Frozen, Watch::Frozen { .. }) => {
+            Step::Confirm { runs }
+        }
+        (Ours::Sealed, Theirs::Frozen, Watch::Confirmed { .. }) => Step::KillTheirs,
         (Ours::Sealed, Theirs::Gone, Watch::Confirmed { .. }) => Step::StartOurs { runs },
         (Ours::Sealed, Theirs::Gone, _) => Step::DoubtOurs,
+        (_, Theirs::Frozen, _) => Step::Thaw,
         _ if is_committed => leave_to_libvirt(view),
         (_, Theirs::Gone, _) => Step::Forget,
-        _ => match view.domain.map(|domain| domain.state) {
+        (ours, _, watch) => match view.domain.map(|domain| domain.state) {
             // A kill could hit it just as it has begun to run.
             None | Some(State::Incoming | State::Off) => Step::Wait,
-            Some(State::Paused) if runs && view.watch != Watch::Resumed => Step::ResumeTheirs,
-            Some(_) => commit,
+            Some(State::Unlocked) if view.is_refused => match (ours, watch) {
+                (Ours::Sealed, Watch::Launched) => Step::Freeze { runs },
+                // Nothing proves that ours is the latest.
+                _ => commit(false),
+            },
+            Some(State::Unlocked) if runs => Step::ResumeTheirs,
+            Some(State::Unlocked) => Step::LockTheirs,
+            Some(_) => commit(runs),
         },
     }
 }

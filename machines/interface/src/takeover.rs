@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
+pub use stillpoint_handoff::takeover::DOUBTING_HOLDER;
 use stillpoint_handoff::takeover::Ours;
 use stillpoint_runstate::Ticket;
 
@@ -16,9 +17,6 @@ use crate::Result;
 
 /// Stands in a ticket for the other host. No host can have this name.
 pub const LIBVIRT: &str = "(libvirt)";
-
-/// Pauses a copy that is [`Ours::Doubted`].
-pub const DOUBTING_HOLDER: &str = "a handoff with libvirt that left this copy in doubt";
 
 pub fn is_with_libvirt(ticket: &Ticket) -> bool {
     ticket.from == LIBVIRT || ticket.to == LIBVIRT
@@ -60,7 +58,8 @@ pub trait Takeover: Send + Sync {
     /// Gives a loaded copy the right, paused unless it `runs`. A sealed one gets its own state back.
     async fn start(&self, runs: bool) -> Result<()>;
 
-    /// The same, but under a pause of [`DOUBTING_HOLDER`].
+    /// The same, but under a hold of [`DOUBTING_HOLDER`]: a pause, or a power-off if its disks have
+    /// been written since its stream.
     async fn doubt(&self) -> Result<()>;
 
     /// Writes a plain stream to this socket, from whose other end their QEMU loads. It gives up if

@@ -31,8 +31,11 @@ pub fn add(xml: &str) -> Result<String, Refusal> {
     Ok(format!("{head}{list}</domain>{tail}"))
 }
 
+/// Of a domain, or of a snapshot that has stored one.
 pub fn lift(xml: &str) -> Result<String, Refusal> {
     let mut lifted = xml.to_owned();
-    lifted.replace_range(find(xml)?.unwrap_or_default(), "");
+    while let Some(option) = find(&lifted)? {
+        lifted.replace_range(option, "");
+    }
     Ok(lifted)
 }

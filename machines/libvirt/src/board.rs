@@ -74,8 +74,8 @@ impl Reader<'_> {
         if !has_uuid && !smbios.keys().any(|it| is_in(it, SystemManufacturer, SystemSerial)) {
             smbios.retain(|it, _| !is_in(it, SystemManufacturer, SystemFamily));
         }
-        if !smbios.contains_key(&BoardManufacturer) {
-            smbios.retain(|it, _| !is_in(it, BoardManufacturer, BoardLocation));
+        if smbios.keys().any(|it| is_in(it, BoardManufacturer, BoardLocation)) {
+            smbios.entry(BoardManufacturer).or_default();
         }
         if smbios.keys().any(|it| is_in(it, ChassisManufacturer, ChassisSku)) {
             smbios.entry(ChassisManufacturer).or_default();

@@ -1,10 +1,11 @@
 //! How a running domain differs from its definition.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use roxmltree::{Document, Node};
 
 use crate::Refusal;
+pub use crate::pending::pending_changes;
 
 /// By each disk's name, such as `vda`: where its image is.
 pub type Images = BTreeMap<String, String>;
@@ -13,7 +14,7 @@ pub(crate) fn parse(xml: &str) -> Result<Document<'_>, Refusal> {
     Document::parse(xml).map_err(|cause| format!("libvirt's XML is not well-formed: {cause}"))
 }
 
-fn at<'a, 'x>(node: Node<'a, 'x>, path: &[&str]) -> Vec<Node<'a, 'x>> {
+pub(crate) fn at<'a, 'x>(node: Node<'a, 'x>, path: &[&str]) -> Vec<Node<'a, 'x>> {
     path.iter().fold(vec![node], |nodes, name| {
         nodes.iter().flat_map(Node::children).filter(|it| it.has_tag_name(*name)).collect()
     })
@@ -34,6 +35,22 @@ pub fn images_of(xml: &str) -> Result<Images, Refusal> {
     Ok(disks(&parse(xml)?).into_iter().map(|(name, (place, _))| (name.into(), place)).collect())
 }
 
+/// Of its disks and their bases.
+pub fn files_of(xml: &str) -> Result<Vec<String>, Refusal> {
+    let domain = parse(xml)?;
+    let sources = domain.descendants().filter(|it| it.has_tag_name("source"));
+    Ok(sources.filter_map(|it| it.attribute("file")).map(Into::into).collect())
+}
+
+/// That of the running domain's card with this address.
+pub fn tap_of(xml: &str, mac: &str) -> Option<String> {
+    let domain = parse(xml).ok()?;
+    let has_it =
+        |card: &Node| at(*card, &["mac"]).iter().any(|it| it.attribute("address") == Some(mac));
+    let card = at(domain.root_element(), &["devices", "interface"]).into_iter().find(has_it)?;
+    at(card, &["target"]).pop()?.attribute("dev").map(Into::into)
+}
+
 /// A snapshot or a copy gives a disk another image, and a definition that was read before then
 /// lacks that. So each disk that still names the image of `before` is given the one that it has now.
 pub fn with_present_images(defined: &str, before: &Images, live: &str) -> Result<String, Refusal> {
@@ -47,28 +64,4 @@ pub fn with_present_images(defined: &str, before: &Images, live: &str) -> Result
     let mut xml = defined.to_owned();
     edits.into_iter().for_each(|(range, disk)| xml.replace_range(range, disk));
     Ok(xml)
-}
-
-/// The parts that the domain's next boot would add, remove or change: its size, disks, cards and kernel.
-pub fn pending_changes(defined: &str, live: &str) -> Result<BTreeSet<String>, Refusal> {
-    let facts = |xml| -> Result<BTreeSet<(String, String)>, Refusal> {
-        let domain = parse(xml)?;
-        let text = |path: &[&str]| at(domain.root_element(), path).pop().and_then(|it| it.text());
-        // libvirt rounds it up for a boot.
-        let mib =
-            text(&["memory"]).and_then(|it| it.parse::<u64>().ok()).map(|it| it.div_ceil(1024));
-        let kernel = ["kernel", "initrd", "cmdline"].map(|name| text(&["os", name]));
-        let own = [
-            ("its memory", format!("{mib:?}")),
-            ("its vCPUs", format!("{:?}", text(&["vcpu"]))),
-            ("its kernel", format!("{kernel:?}")),
-        ];
-        let macs = at(domain.root_element(), &["devices", "interface", "mac"]);
-        let cards = macs.iter().filter_map(|it| it.attribute("address"));
-        Ok((own.into_iter().map(|(part, value)| (part.into(), value)))
-            .chain(disks(&domain).into_iter().map(|(name, it)| (format!("the disk {name}"), it.0)))
-            .chain(cards.map(|mac| (format!("the card {mac}"), String::new())))
-            .collect())
-    };
-    Ok(facts(defined)?.symmetric_difference(&facts(live)?).map(|it| it.0.clone()).collect())
 }

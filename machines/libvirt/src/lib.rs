@@ -14,6 +14,7 @@ mod domain;
 pub mod drift;
 mod live;
 mod losses;
+mod pending;
 mod processor;
 #[cfg(test)]
 mod tests;

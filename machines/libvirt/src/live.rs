@@ -10,6 +10,10 @@ use crate::{LossKind, Reader, Refusal};
 const HARMLESS_OPTIONS: &str =
     "D chardev d fw_cfg gdb incoming mon monitor msg name overcommit pidfile qmp smbios trace vnc";
 
+/// Of a virtio device. Each changes what the guest has agreed on with it.
+const RING_SETTINGS: [&str; 6] =
+    ["ats", "iommu", "packed", "page_per_vq", "rss", "rss_hash_report"];
+
 /// The first that may have given the guest a device, with its value.
 fn telling_option(words: &[&str]) -> Option<String> {
     let is_harmless = |name: &str| HARMLESS_OPTIONS.split(' ').any(|it| it == name);
@@ -24,7 +28,12 @@ fn telling_option(words: &[&str]) -> Option<String> {
 /// Whether the guest has had it as a device or as memory, and would find it gone.
 fn is_in_stream(Unread(node, attribute): &Unread) -> bool {
     let is_device = node.ancestors().nth(1).is_some_and(|it| it.name() == "devices");
-    attribute.is_none() && (is_device && node.name() != "graphics" || node.name() == "maxMemory")
+    match (node.name(), attribute) {
+        ("driver", Some((key, value))) => RING_SETTINGS.contains(key) && *value == "on",
+        ("link", _) => node.peek("state") == Some("down"),
+        (name, None) => is_device && name != "graphics" || name == "maxMemory",
+        _ => false,
+    }
 }
 
 impl Reader<'_> {

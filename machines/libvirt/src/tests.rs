@@ -300,7 +300,17 @@ fn live(xml: &str, blocks: &str) -> Result<Imported, String> {
 }
 
 fn written(vm: &Vm) -> Result<crate::Written, String> {
-    crate::write_domain(&crate::Leaving { name: "g", id: 7, vcpus: 2, memory_bytes: 1 << 30, vm })
+    let (sizes, clock_offset_s) = (&[("/vms/small-vars".into(), 128 << 10)].into(), 7200);
+    let memory_bytes = 1 << 30;
+    crate::write_domain(&crate::Leaving {
+        name: "g",
+        id: 7,
+        vcpus: 2,
+        memory_bytes,
+        vm,
+        sizes,
+        clock_offset_s,
+    })
 }
 
 fn leaving() -> Vm {
@@ -338,6 +348,8 @@ fn a_running_guest_loses_no_device_and_passes_no_option() {
         ("<tpm model='tpm-crb'/>", "<tpm"),
         ("<video><model type='qxl'/></video>", "the display qxl"),
         ("<hostdev mode='subsystem' type='pci'/>", "<hostdev"),
+        ("<interface type='ethernet'><link state='down'/></interface>", "<link"),
+        ("<controller type='virtio-serial'><driver packed='on'/></controller>", "packed"),
     ] {
         let with = xml.replace("<devices>", &format!("<devices>{device}"));
         let refusal = live(&with, "").err().unwrap();
@@ -353,11 +365,40 @@ fn what_libvirt_cannot_be_given_is_refused_by_name() {
         (json!({"disks": [{"path": "own.raw", "storage": "local"}]}), "own.raw"),
         (json!({"disks": [{"path": "/vms/a", "device": {"bus": "scsi"}}]}), "SCSI drive sda"),
         (json!({"nics": [{"network": "default", "mac": "02:00:00:00:00:01"}]}), "02:00:00"),
+        (json!({"nics": [{"network": "br-int", "mac_filter": true}]}), "MAC filter"),
         (json!({"cpu": "qemu64,+kvm-pv-ipi"}), "kvm-pv-ipi"),
     ] {
         let mut vm = json!(leaving());
         vm.as_object_mut().unwrap().extend(change.as_object().unwrap().clone());
         let refusal = written(&serde_json::from_value(vm).unwrap()).err().unwrap();
         assert!(refusal.contains(words), "{refusal}");
+    }
+}
+
+#[test]
+fn a_written_domain_keeps_its_clock_its_firmware_and_its_board() {
+    let nvram = serde_json::from_value(json!({"path": "/vms/small-vars"})).unwrap();
+    let mut vm = Vm { firmware: stillpoint_api::Firmware::Uefi, nvram, ..leaving() };
+    let serial = (stillpoint_api::SmbiosField::BoardSerial, "17".to_owned());
+    vm.hardware.as_mut().unwrap().smbios.extend([serial.clone()]);
+    let crate::Written { defined, incoming, .. } = written(&vm).unwrap();
+    assert!(defined.contains("adjustment='7200'") && defined.contains("OVMF_CODE.fd"), "{defined}");
+    let back = live(&incoming, "").unwrap().guest.vm.unwrap();
+    assert_eq!(back.hardware.unwrap().smbios.get(&serial.0), Some(&serial.1));
+}
+
+#[test]
+fn whatever_awaits_the_next_boot_is_named() {
+    let live = written(&leaving()).unwrap().defined.replace("current='2'", "current='1'");
+    assert_eq!(crate::drift::pending_changes(&live, &live).unwrap(), [].into());
+    for (old, new, part) in [
+        (" current='1'", "", "its vCPUs"),
+        ("bridge='br0'", "bridge='dmz'", "the card 52:54:00:12:34:56"),
+        ("</disk>", "<readonly/></disk>", "the disk vda"),
+        ("</disk>", "<iotune><total_iops_sec>9</total_iops_sec></iotune></disk>", "the disk vda"),
+        ("</devices>", "<tpm model='tpm-crb'/></devices>", "<tpm>"),
+    ] {
+        let changes = crate::drift::pending_changes(&live.replace(old, new), &live).unwrap();
+        assert_eq!(changes, [part.to_owned()].into(), "{new}");
     }
 }

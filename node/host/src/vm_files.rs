@@ -4,6 +4,7 @@
 //! mounted yet. A disk's identity shows the latter. But not every image has one, and a copied folder has
 //! the same, so the host also remembers on which mount it has seen each folder.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -54,6 +55,14 @@ pub trait VmFiles: Send + Sync {
 
     /// Fails unless the VM could have the very files that this process of libvirt's has open.
     async fn check_those_of_domain(&self, vm: Vm, their_qemu: u32) -> io::Result<()>;
+
+    /// Fails unless each path leads to the file that this supervisor has open. Returns the size
+    /// of each disk, by its path.
+    async fn check_those_for_domain(
+        &self,
+        vm: Vm,
+        supervisor: u32,
+    ) -> io::Result<BTreeMap<String, u64>>;
 
     /// Those that moves have brought to the local folder.
     async fn brought_bases(&self) -> io::Result<Vec<BaseReport>>;

@@ -112,6 +112,15 @@ impl VmFiles for RealFiles {
         on_thread(move || inspection::check_files_of_domain(&vm, &policy, their_qemu)).await?
     }
 
+    async fn check_those_for_domain(
+        &self,
+        vm: Vm,
+        supervisor: u32,
+    ) -> io::Result<BTreeMap<String, u64>> {
+        let policy = self.0.clone();
+        on_thread(move || inspection::check_files_for_domain(&vm, &policy, supervisor)).await?
+    }
+
     async fn identify_images(&self, paths: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         let policy = self.0.clone();
         on_thread(move || paths.iter().map(|it| identity::of_image(&policy, it)).collect()).await

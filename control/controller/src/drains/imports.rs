@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
 use stillpoint_api::{
-    Blocker, Code, DomainCount, Import, ImportTerms, NewImport, Problem, Result, Size,
+    Blocker, Code, DomainCount, Guest, Import, ImportTerms, NewImport, Problem, Result, Size,
 };
+use stillpoint_handoff::takeover::DOUBTING_HOLDER;
 use tokio::time::sleep;
 
 use super::inspection::Findings;
@@ -36,6 +37,40 @@ fn refusal(blockers: &[Blocker]) -> String {
     lines.collect()
 }
 
+/// What no two guests can have. A local disk is one host's.
+fn claims(domain: &Import) -> Vec<String> {
+    let Some(vm) = domain.definition.as_ref().and_then(|it| it.vm.as_ref()) else {
+        return Vec::new();
+    };
+    let disks = vm.drives().filter_map(|it| match it.is_local() {
+        true => Some(format!("the local disk {} of {}", it.path, domain.host)),
+        false => (!it.read_only).then(|| format!("the disk {}", it.path)),
+    });
+    let macs = vm.nics.iter().filter_map(|it| Some(format!("the address {}", it.mac.as_ref()?)));
+    let ports = vm.nics.iter().filter_map(|it| Some(format!("the port {}", it.port.as_ref()?)));
+    disks.chain(macs).chain(ports).collect()
+}
+
+/// Each domain has been rehearsed alone. This refuses those that an earlier one would shut out.
+fn refuse_rivals<'a>(surveys: impl Iterator<Item = &'a mut Survey>) {
+    let (mut names, mut claimed) = (BTreeMap::new(), BTreeMap::new());
+    for Survey { domains, blockers } in surveys {
+        for domain in domains.iter_mut().filter(|it| it.refusals.is_empty()) {
+            let (host, guest) = (domain.host.clone(), domain.domain.clone());
+            let first = names.entry(guest.clone()).or_insert(host.clone());
+            let mut reason = (*first != host)
+                .then(|| format!("{first} has a domain of that name; import one with --name"));
+            let own = format!("{guest} of {host}");
+            for claim in claims(domain) {
+                let first = claimed.entry(claim.clone()).or_insert(own.clone());
+                reason = reason.or((*first != own).then(|| format!("{first} has {claim} too")));
+            }
+            domain.refusals.extend(reason.clone());
+            blockers.extend(reason.map(|reason| Blocker { guest, host, reason }));
+        }
+    }
+}
+
 impl Controller {
     async fn survey_host(&self, host: &str, terms: &ImportTerms) -> Result<Survey> {
         let domains = match self.survey_domains(host, (None, None), terms).await {
@@ -57,7 +92,7 @@ impl Controller {
         Ok(Survey { domains, blockers })
     }
 
-    /// Of the hosts that have answered `within` this time. No name can be taken twice.
+    /// Of the hosts that have answered `within` this time.
     async fn survey_hosts(
         &self,
         hosts: &[String],
@@ -68,24 +103,7 @@ impl Controller {
             |host: String| async move { (host.clone(), self.survey_host(&host, terms).await) };
         let calls = stream::iter(hosts.to_vec()).map(ask).buffer_unordered(HOSTS_AT_ONCE);
         let mut all: BTreeMap<_, _> = calls.take_until(sleep(within)).collect().await;
-        let mut first_on = BTreeMap::new();
-        for (host, Survey { domains, blockers }) in
-            all.iter_mut().filter_map(|(host, it)| Some((host, it.as_mut().ok()?)))
-        {
-            for domain in domains.iter_mut().filter(|it| it.refusals.is_empty()) {
-                let first = *first_on.entry(domain.domain.clone()).or_insert(host);
-                if first != host {
-                    let reason =
-                        format!("{first} has a domain of that name; import one with --name");
-                    domain.refusals.push(reason.clone());
-                    blockers.push(Blocker {
-                        guest: domain.domain.clone(),
-                        host: host.clone(),
-                        reason,
-                    });
-                }
-            }
-        }
+        refuse_rivals(all.values_mut().flatten());
         all
     }
 
@@ -130,7 +148,9 @@ impl Controller {
         is_wanted: impl Fn() -> bool,
     ) -> Result<usize, Vec<Blocker>> {
         let survey = self.survey_host(host, terms).await;
-        let Survey { domains, blockers } = survey.map_err(|it| vec![unlisted(host, &it)])?;
+        let mut survey = survey.map_err(|it| vec![unlisted(host, &it)])?;
+        refuse_rivals(std::iter::once(&mut survey));
+        let Survey { domains, blockers } = survey;
         if !blockers.is_empty() {
             return Err(blockers);
         }
@@ -146,7 +166,14 @@ impl Controller {
                 ..Default::default()
             };
             let failed = |it: Problem| vec![Blocker { guest, host, reason: it.detail }];
-            Box::pin(self.import_domain(new)).await.map_err(failed)?;
+            let is_doubted = |it: &Guest| it.holds.iter().any(|it| it.holder == DOUBTING_HOLDER);
+            let doubt =
+                "libvirt's QEMU ended during its import, so it does not run; see its events";
+            match Box::pin(self.import_domain(new)).await.map(|it| it.guest) {
+                Ok(Some(guest)) if is_doubted(&guest) => Err(Problem::new(Code::Failed, doubt)),
+                outcome => outcome,
+            }
+            .map_err(failed)?;
         }
         Ok(domains.len())
     }

@@ -15,6 +15,8 @@ const SPELLINGS: &str = "cmp_legacy ds_cpl fxsr_opt lahf_lm nodeid_msr perfctr_c
     tsc_adjust sse4.1 sse4.2";
 /// It has elements of their own for these.
 const SWITCHES: [&str; 5] = ["kvmclock", "kvm-pv-eoi", "kvm-pv-unhalt", "kvm", "pmu"];
+/// The variables of the 2 MiB build of OVMF.
+const SMALL_STORE_BYTES: u64 = 128 << 10;
 /// Before this machine type, QEMU gave each vCPU a socket.
 const FIRST_TYPE_WITH_CORES: [u32; 2] = [6, 2];
 
@@ -32,7 +34,6 @@ impl Writer<'_> {
             self.cpu(&cpu)?.child(topology),
             self.os()?,
             self.features(&cpu),
-            self.clock(&cpu),
         ];
         let sleep = |name, feature| {
             self.feature(feature).map(|is_on| tag(name).set("enabled", yes_or_no(is_on)))
@@ -103,7 +104,9 @@ impl Writer<'_> {
             }
             None => tag("nvram").set("template", format!("/usr/share/OVMF/OVMF_VARS_4M{blank}.fd")),
         };
-        Ok(os.child(loader.text(format!("/usr/share/OVMF/OVMF_CODE_4M{code}.fd"))).child(store))
+        let bytes = vm.nvram.as_ref().and_then(|it| self.sizes.get(&it.path));
+        let build = if bytes == Some(&SMALL_STORE_BYTES) { "" } else { "_4M" };
+        Ok(os.child(loader.text(format!("/usr/share/OVMF/OVMF_CODE{build}{code}.fd"))).child(store))
     }
 
     fn features(&self, cpu: &Cpu) -> Tag {
@@ -128,16 +131,18 @@ impl Writer<'_> {
             .filled(tag("hyperv").children(hyperv.chain(spinlocks)))
     }
 
-    fn clock(&self, cpu: &Cpu) -> Tag {
+    pub fn clock(&self, offset_s: i32) -> Tag {
+        let cpu = self.vm.cpu.as_deref().and_then(Cpu::parse);
         let timer = |name| tag("timer").set("name", name);
         let present = [
             ("hpet", self.feature(Feature::Hpet)),
-            ("kvmclock", switch(cpu, "kvmclock")),
+            ("kvmclock", cpu.and_then(|cpu| switch(&cpu, "kvmclock"))),
             ("hypervclock", self.hardware.hyperv.contains(&Enlightenment::Time).then_some(true)),
         ];
         let present = present.map(|(name, it)| Some(timer(name).set("present", yes_or_no(it?))));
         let catches_up = self.hardware.is_on(Feature::RtcCatchUp);
-        (tag("clock").set("offset", "utc"))
+        (tag("clock").set("offset", if offset_s == 0 { "utc" } else { "variable" }))
+            .maybe("adjustment", (offset_s != 0).then_some(offset_s))
             .children(catches_up.then(|| timer("rtc").set("tickpolicy", "catchup")))
             .children(present.into_iter().flatten())
     }

@@ -37,6 +37,10 @@ fn card(nic: &VmNic, index: usize) -> Result<Tag, Refusal> {
             nic.mac.as_deref().unwrap_or_default()
         ));
     }
+    let mac = nic.mac.as_deref().unwrap_or_default();
+    if nic.is_hooks() && nic.mac_filter == Some(true) {
+        return Err(format!("libvirt has no MAC filter on Open vSwitch, which the card {mac} has"));
+    }
     let device = nic.device.clone().unwrap_or_default();
     let model =
         if nic.is_virtio() { virtio_model(device.virtio).into() } else { word(&device.model) };

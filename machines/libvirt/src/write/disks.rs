@@ -1,6 +1,8 @@
 //! A VM's disks, each with all its bases, so that libvirt follows no image's header.
 
-use stillpoint_api::{DiskBus, DiskDevice, DriveAddress, VirtioMode, VmDisk, is_device, word};
+use stillpoint_api::{
+    DiskBus, DiskDevice, DiskFormat, DriveAddress, VirtioMode, VmDisk, is_device, word,
+};
 
 use super::devices::virtio_model;
 use super::tag::{Tag, tag};
@@ -42,13 +44,22 @@ impl Writer<'_> {
             Vec::from_iter(filled.chain(self.hardware.empty_drives.iter().map(|it| (it, None))));
         let named = all.iter().enumerate().map(|(place, (drive, image))| {
             let earlier = all[..place].iter().filter(|it| prefix_of(it.0) == prefix_of(drive));
-            disk(drive, *image, &name_of(prefix_of(drive), earlier.count()))
+            // QEMU may refuse direct writes to a raw image that ends within a page.
+            let raw = image.filter(|it| it.format == DiskFormat::Raw && !it.read_only);
+            let is_cached =
+                raw.and_then(|it| self.sizes.get(&it.path)).is_some_and(|it| it % 4096 != 0);
+            disk(drive, *image, &name_of(prefix_of(drive), earlier.count()), is_cached)
         });
         named.collect()
     }
 }
 
-fn disk(drive: &DiskDevice, image: Option<&VmDisk>, name: &str) -> Result<Tag, Refusal> {
+fn disk(
+    drive: &DiskDevice,
+    image: Option<&VmDisk>,
+    name: &str,
+    is_cached: bool,
+) -> Result<Tag, Refusal> {
     let mut disk = tag("disk").set("device", if drive.cdrom { "cdrom" } else { "disk" });
     let mut driver = tag("driver").set("name", "qemu");
     if let Some(image) = image {
@@ -58,7 +69,12 @@ fn disk(drive: &DiskDevice, image: Option<&VmDisk>, name: &str) -> Result<Tag, R
             with_source(tag("backingStore"), &base.path).child(format).child(below)
         });
         disk = with_source(disk, &image.path).child(bases);
-        let cache = if drive.write_through { "directsync" } else { "none" };
+        let cache = match (is_cached, drive.write_through) {
+            (false, false) => "none",
+            (false, true) => "directsync",
+            (true, false) => "writeback",
+            (true, true) => "writethrough",
+        };
         driver = driver.set("type", word(&image.format)).set("cache", cache);
         if !image.read_only {
             driver = driver.set("discard", "unmap").set("error_policy", "stop");

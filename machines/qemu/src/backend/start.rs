@@ -70,6 +70,7 @@ pub fn start(Launch { badge, origin, witness_dir, settings }: Launch) -> Result<
     // QEMU ends with the thread that has started it.
     let run = move || {
         let is_loading = !matches!(plan.memory, Memory::Fresh);
+        crate::hook::leave_disks_to_libvirt(matches!(plan.memory, Memory::Libvirts(_)));
         let (shape, boot) = (&plan.badge.shape, plan.boot.take());
         let mut qemu = match launch::start(shape, &settings, arrival, boot, is_loading) {
             Ok(qemu) => qemu,

@@ -5,17 +5,19 @@ use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::time::Instant;
 
+use serde_json::json;
 use stillpoint_handoff::takeover::Ours;
 use stillpoint_machine::takeover::{DOUBTING_HOLDER, Look, is_with_libvirt};
 use stillpoint_machine::{MachineError, Result};
 use stillpoint_priority::Role;
 use stillpoint_runstate::{Command, Order, Refusal, Request, Tenure};
 use stillpoint_supervisor::protocol::{Reply, TakeoverCall};
-use stillpoint_supervisor::server::{Backend as _, Job, cannot, out_of_place};
+use stillpoint_supervisor::server::{Backend as _, Job, cannot, out_of_place, thread};
 
 use super::Backend;
+use crate::hook;
 use crate::takeover::import::Import;
-use crate::takeover::{export, ticket};
+use crate::takeover::{disks, export, ticket};
 
 /// Holds a guest whose domain was paused.
 const PAUSING_HOLDER: &str = "libvirt";
@@ -64,10 +66,14 @@ impl Backend {
             }
             (TakeoverCall::Mend, Tenure::Arrived(_)) => {
                 let import = import?;
-                Box::new(move || (Role::Control.assume(), import.mend(&shared).map(Reply::Count)).1)
+                Box::new(move || {
+                    Role::Control.assume();
+                    disks::prove_access(&shared)?;
+                    import.mend(&shared).map(Reply::Count)
+                })
             }
             (TakeoverCall::SealAndSend { within }, Tenure::Leaving(ticket)) => {
-                let departure = self.live_departure().filter(|_| is_with_libvirt(&ticket))?;
+                let departure = self.departure().ok().filter(|_| is_with_libvirt(&ticket))?;
                 let by = Instant::now().checked_add(within)?;
                 Box::new(move || export::seal_and_send(shared, departure, by).map(|()| Reply::Done))
             }
@@ -87,7 +93,11 @@ impl Backend {
         let loaded = self.shared.board.lock().loaded.clone();
         match loaded {
             None => {}
-            Some(Ok(_)) => self.shared.control.with(|authority| authority.note_loaded()),
+            Some(Ok(_)) => {
+                let shared = self.shared.clone();
+                drop(thread("helper").spawn(move || disks::note_dates(&shared)));
+                self.shared.control.with(|authority| authority.note_loaded());
+            }
             Some(Err(_)) => {
                 let _ = self.shared.control.with(|it| it.order(&Order::ShutOut(ticket.attempt)));
                 self.discard_memory();
@@ -127,9 +137,15 @@ impl Backend {
         Ok(Look { ours, failure: loaded.and_then(Result::err) })
     }
 
-    /// Under a pause, if that has a `holder`. A repeat does nothing.
+    /// Under a pause, if that has a `holder`. Memory that is older than its disks would damage them,
+    /// so such a copy is off. A repeat does nothing.
     fn give_right(&mut self, holder: Option<&str>) -> Result<()> {
         let (is_doubted, import) = (holder == Some(DOUBTING_HOLDER), self.handoff.import.as_ref());
+        let is_stale = is_doubted && disks::have_been_written(&self.shared);
+        if is_doubted {
+            disks::forget_changes(&self.shared);
+            self.shared.board.lock().unguarded.take_if(|_| is_stale);
+        }
         self.shared.control.with(|authority| {
             let tenure = authority.state().tenure.clone();
             let Some(ticket) = tenure.ticket().filter(|it| is_with_libvirt(it)) else {
@@ -146,13 +162,21 @@ impl Backend {
                 }
                 _ => return Err(out_of_place()),
             };
-            if let Some(holder) = holder {
+            if is_stale {
+                next.power_off(DOUBTING_HOLDER);
+            } else if let Some(holder) = holder {
                 let pause = Command::Pause { ttl: None, holder: holder.into() };
                 next.submit(&Request::new(format!("takeover-{}", ticket.attempt), pause))?;
             }
             *authority = next;
             Ok(())
         })?;
+        if self.handoff.import.is_some() {
+            // The stream has brought a balloon's target, and nothing here would ever lift it.
+            let whole = json!({"value": self.shape.memory_bytes});
+            self.shared.errands.post(move |qmp| qmp.ask("balloon", whole).map(drop));
+        }
+        hook::leave_disks_to_libvirt(false);
         (self.handoff.import, self.inlet, self.shared.board.lock().expendable) = Default::default();
         self.take_over();
         self.shared.announce();

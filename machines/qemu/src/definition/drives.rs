@@ -20,6 +20,7 @@ use super::{Arrival, firmware};
 use crate::files::bases::Base;
 use crate::files::drive::Drive;
 use crate::files::editions::NOT_THE_SOURCES;
+use crate::files::inspection::check_image;
 use crate::files::locks::{self, Use};
 use crate::files::{self, Access, Draft, Policy, devices, image, name_of};
 
@@ -49,10 +50,10 @@ impl Opener<'_> {
             files::open(self.policy, &(disk.path.clone() + INCOMING_SUFFIX), Access::Write)?
         } else if is_device(&disk.path) {
             let file = devices::open(self.policy, &disk.path, access_to(disk))?;
-            self.check(disk, &file).map(|()| file)?
+            check_image(disk, &file, self.arrival).map(|()| file)?
         } else {
             let file = self.open_or_make(disk, &bases, index.is_none())?;
-            self.check(disk, &file).map(|()| file)?
+            check_image(disk, &file, self.arrival).map(|()| file)?
         };
         let is_written = access_to(disk) == Access::Write;
         let usage = if is_written { Use::Write } else { Use::Read };
@@ -142,29 +143,6 @@ impl Opener<'_> {
         let open = |suffix| files::open(self.policy, &(disk.path.clone() + suffix), Access::Write);
         let mut files = [INCOMING_SUFFIX, LEAVING_SUFFIX].into_iter().flat_map(open);
         files.find(|file| locks::look(file, self.guest, Use::Write).unwrap_or(false))
-    }
-
-    fn check(&self, disk: &VmDisk, file: &File) -> io::Result<()> {
-        if disk.format == DiskFormat::Qcow2 {
-            image::check_qcow2(file, !disk.backing.is_empty())?;
-        }
-        // What a guest writes must not keep it from moving, or from being recovered.
-        if self.arrival != Arrival::Alone {
-            return Ok(());
-        } else if disk.format == DiskFormat::Raw {
-            image::check_is_raw(file)?;
-        }
-        if disk.is_local() {
-            image::check_can_move(file, disk.format)?;
-        } else if !disk.read_only {
-            image::check_can_be_guarded(file, disk.format)?;
-        }
-        match disk.size {
-            Some(Size(bytes)) if bytes != image::size_of(file, disk.format)? => {
-                Err(Error::other(image::OTHER_SIZE))
-            }
-            _ => Ok(()),
-        }
     }
 }
 

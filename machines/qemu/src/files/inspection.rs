@@ -5,15 +5,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, Metadata};
 use std::io::{Error, ErrorKind, Read, Result};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
-use stillpoint_api::{DiskFormat, Vm, VmDisk, is_device};
+use stillpoint_api::{DiskFormat, Size, Vm, VmDisk, is_device};
+use stillpoint_machine::PAGE_BYTES;
 
 use super::editions::NOT_THE_SOURCES;
 use super::locks::{self, Use};
 use super::{Access, Policy, devices, image};
+use crate::definition::Arrival;
 use crate::files;
 
 /// Returns the edition of each read-only disk that may be a copy of the VM's, or another image.
@@ -73,38 +75,114 @@ pub fn check_can_leave(vm: &Vm, policy: &Policy) -> Result<()> {
     })
 }
 
-/// Foresees whether a VM could take these files over from the process of a running domain.
-pub fn check_files_of_domain(vm: &Vm, policy: &Policy, their_qemu: u32) -> Result<()> {
+/// Of what is in it, for a VM that opens it.
+pub(crate) fn check_image(disk: &VmDisk, file: &File, arrival: Arrival) -> Result<()> {
+    if disk.format == DiskFormat::Qcow2 {
+        image::check_qcow2(file, !disk.backing.is_empty())?;
+    }
+    // What a guest writes must not keep it from moving, or from being recovered.
+    if arrival != Arrival::Alone {
+        return Ok(());
+    } else if disk.format == DiskFormat::Raw {
+        image::check_is_raw(file)?;
+    }
+    if disk.is_local() {
+        image::check_can_move(file, disk.format)?;
+    } else if !disk.read_only {
+        image::check_can_be_guarded(file, disk.format)?;
+    }
+    match disk.size {
+        Some(Size(bytes)) if bytes != image::size_of(file, disk.format)? => {
+            Err(Error::other(image::OTHER_SIZE))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Opens the image that has this path, if it is one that the process has open.
+fn opener(policy: &Policy, process: u32) -> Result<impl Fn(&str, Access) -> Result<File>> {
     let place = |file: Metadata| match file.file_type().is_block_device() {
         true => (file.rdev(), None),
         false => (file.dev(), Some(file.ino())),
     };
-    let entries = fs::read_dir(format!("/proc/{their_qemu}/fd"))?;
-    let theirs =
+    let entries = fs::read_dir(format!("/proc/{process}/fd"))?;
+    let open =
         BTreeSet::from_iter(entries.flatten().flat_map(|it| fs::metadata(it.path())).map(place));
-    let check = |path: &str, format, access| {
+    Ok(move |path: &str, access| {
         let file = match is_device(path) {
             true => devices::open(policy, path, access)?,
             false => files::open(policy, path, access)?,
         };
-        if !theirs.contains(&place(file.metadata()?)) {
-            return Err(Error::other("the domain has another file open under that name"));
+        match open.contains(&place(file.metadata()?)) {
+            true => Ok(file),
+            false => Err(Error::other("the VM has another file open under that name")),
         }
-        match access {
-            Access::Write => image::check_can_be_guarded(&file, format),
-            Access::Read => check_qemu_can_read(&file),
-        }
-    };
-    for VmDisk { path, format, read_only, .. } in vm.drives() {
-        let access = if *read_only { Access::Read } else { Access::Write };
-        check(path, *format, access).map_err(|cause| naming(path, cause))?;
-    }
-    for base in vm.bases() {
-        check(&base.path, base.format, Access::Read).map_err(|it| naming(&base.path, it))?;
-    }
+    })
+}
+
+fn check_boot_files(vm: &Vm, policy: &Policy) -> Result<()> {
     let boot =
         |path: &String| files::open(policy, path, Access::Read).map_err(|it| naming(path, it));
     vm.kernel.iter().chain(&vm.initrd).try_for_each(|path| boot(path).map(drop))
+}
+
+/// Fails unless libvirt would find the very files that this supervisor has open. Returns the size
+/// of each disk, by its path.
+pub fn check_files_for_domain(
+    vm: &Vm,
+    policy: &Policy,
+    supervisor: u32,
+) -> Result<BTreeMap<String, u64>> {
+    let (open, mut sizes) = (opener(policy, supervisor)?, BTreeMap::new());
+    let bases = vm.bases().map(|it| (&it.path, it.format));
+    for (path, format) in vm.drives().map(|it| (&it.path, it.format)).chain(bases) {
+        let bytes = open(path, Access::Read).and_then(|file| image::size_of(&file, format));
+        sizes.insert(path.clone(), bytes.map_err(|cause| naming(path, cause))?);
+    }
+    check_boot_files(vm, policy).map(|()| sizes)
+}
+
+/// Foresees whether a VM could take these files over from the process of a running domain.
+pub fn check_files_of_domain(vm: &Vm, policy: &Policy, their_qemu: u32) -> Result<()> {
+    let open = opener(policy, their_qemu)?;
+    let check = |disk: &VmDisk| {
+        let access = if disk.read_only && !disk.is_local() { Access::Read } else { Access::Write };
+        let file = open(&disk.path, access)?;
+        check_image(disk, &file, Arrival::Alone)?;
+        match access {
+            Access::Read => check_qemu_can_read(&file),
+            Access::Write if disk.is_local() => image::check_can_be_guarded(&file, disk.format),
+            Access::Write => check_bears_direct_writes(&file, disk.format),
+        }
+    };
+    vm.drives().try_for_each(|disk| check(disk).map_err(|cause| naming(&disk.path, cause)))?;
+    for base in vm.bases() {
+        let checked = open(&base.path, Access::Read).and_then(|it| check_qemu_can_read(&it));
+        checked.map_err(|cause| naming(&base.path, cause))?;
+    }
+    if let Some(path) = &vm.serial_log {
+        look_at_log(policy, path, 0).map_err(|cause| naming(path, cause))?;
+    }
+    check_boot_files(vm, policy)
+}
+
+/// QEMU finds the alignment for direct I/O by reading one byte of the first block. If that works, as
+/// it does in a hole, it assumes a page. It needs no such trial on XFS or NFS.
+fn check_bears_direct_writes(file: &File, format: DiskFormat) -> Result<()> {
+    let kind = rustix::fs::fstatfs(file)?.f_type;
+    let is_even =
+        format != DiskFormat::Raw || image::size_of(file, format)? % PAGE_BYTES as u64 == 0;
+    if is_even || [libc::XFS_SUPER_MAGIC, libc::NFS_SUPER_MAGIC].contains(&kind) {
+        return Ok(());
+    }
+    let direct = File::options().read(true).custom_flags(libc::O_DIRECT).open(files::name_of(file));
+    match direct?.read_exact(&mut [0]) {
+        Ok(()) => Err(Error::other(
+            "QEMU cannot write it directly, since its size is no multiple of 4096; enlarge it \
+             with `virsh blockresize`",
+        )),
+        Err(_) => Ok(()),
+    }
 }
 
 /// It opens such a file itself, with no capability, and libvirt may have given that to its own user.

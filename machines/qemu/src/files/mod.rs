@@ -125,6 +125,13 @@ pub struct Draft {
     name: OsString,
 }
 
+/// A new file is private, unless the folder's default ACL says otherwise. The group's bits
+/// are then the most that any entry gets.
+fn mode_in(folder: &File) -> Mode {
+    let has_acl = rustix::fs::fgetxattr(folder, "system.posix_acl_default", &mut [0u8; 0]).is_ok();
+    if has_acl { PRIVATE | Mode::RGRP | Mode::WGRP } else { PRIVATE }
+}
+
 /// It is locked while its process lives, so the others are left over.
 fn stopgap_in(folder: &Path) -> Result<NamedTempFile> {
     const PREFIX: &str = ".stillpoint-draft-";
@@ -149,19 +156,25 @@ impl Draft {
         let (mut folder, mut parts) = (File::open(root)?, rest.iter());
         let name = parts.next_back().ok_or(Errno::ISDIR)?.into();
         for part in parts {
-            if mkdirat(&folder, part, Mode::RWXU).is_ok() {
+            // libvirt's QEMU may have to pass through it.
+            if mkdirat(&folder, part, Mode::from_bits_truncate(0o777)).is_ok() {
                 folder.sync_all()?;
             }
             folder = open_beneath(&folder, part.as_ref(), OFlags::DIRECTORY, Mode::empty())?;
         }
-        let (file, _stopgap) =
-            match open_beneath(&folder, ".".as_ref(), OFlags::TMPFILE | OFlags::RDWR, PRIVATE) {
-                Err(cause) if cause.kind() == ErrorKind::Unsupported => {
-                    let (file, path) = stopgap_in(name_of(&folder).as_ref())?.into_parts();
-                    (file, Some(path))
-                }
-                file => (file?, None),
-            };
+        let (file, _stopgap) = match open_beneath(
+            &folder,
+            ".".as_ref(),
+            OFlags::TMPFILE | OFlags::RDWR,
+            mode_in(&folder),
+        ) {
+            Err(cause) if cause.kind() == ErrorKind::Unsupported => {
+                let (file, path) = stopgap_in(name_of(&folder).as_ref())?.into_parts();
+                rustix::fs::fchmod(&file, mode_in(&folder))?;
+                (file, Some(path))
+            }
+            file => (file?, None),
+        };
         let draft = Self { file, _stopgap, folder, name };
         draft.check_is_unclaimed().map(|()| draft)
     }

@@ -138,6 +138,7 @@ impl<'a> Export<'a> {
         shared.control_bell.ring();
         self.obey_authority();
         let devices = self.finish_copy()?;
+        super::disks::note_dates(shared);
         let board = shared.board.lock();
         shared.control.with(|authority| {
             check_state(shared, authority.state())?;
@@ -147,6 +148,7 @@ impl<'a> Export<'a> {
             Ok(authority.order(&Order::Seal { attempt, hold })?)
         })?;
         drop(board);
+        crate::hook::leave_disks_to_libvirt(true);
         self.obey_authority();
         self.writer.end(&devices).map_err(unsent)
     }

@@ -3,6 +3,7 @@
 //! The daemon decides each step. `journal/takeover.md` has the rules.
 
 mod battery;
+pub mod disks;
 pub mod export;
 pub mod import;
 mod mend;

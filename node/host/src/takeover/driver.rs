@@ -3,19 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{LogEvent, Result};
-use stillpoint_handoff::takeover::{Domain, Ours, State, Step, Stream, Theirs, View, Watch, next};
+use stillpoint_api::{LogEvent, Problem, Result};
+use stillpoint_handoff::takeover::{
+    Domain, Ours, Outcome, State, Step, Stream, Theirs, View, Watch, next,
+};
 use stillpoint_machine::takeover::Look;
 use stillpoint_protocol::spawn;
+use stillpoint_runstate::RunState;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::definition::can_boot;
 use super::export::Departure;
-use super::import::{Arrival, process_of};
+use super::import::Arrival;
 use super::libvirt::{Libvirt, Power};
 use super::process::Process;
-use super::record::Stored;
+use super::record::{Course, Setback, Stored};
 use super::{Turn, failed};
 use crate::copy::GuestCopy;
 use crate::event_log::for_caller;
@@ -24,6 +27,8 @@ use crate::{Host, problem_of};
 /// The guest may be stopped meanwhile.
 const LOOK_AGAIN: Duration = Duration::from_millis(3);
 const TRY_AGAIN: Duration = Duration::from_millis(100);
+/// Another's locks on the images may be slow to go.
+const THEIRS_OBEYS_WITHIN: Duration = Duration::from_secs(3);
 const END_SEEN_WITHIN: Duration = Duration::from_secs(5);
 const OURS_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
@@ -37,6 +42,7 @@ pub enum Task {
 pub struct Driver {
     pub(super) host: Arc<Host>,
     pub(super) stored: Stored,
+    pub(super) course: Course,
     pub(super) task: Task,
     pub(super) watch: Watch,
     /// Only the first has followed the domain.
@@ -51,17 +57,19 @@ pub struct Driver {
     pub(super) deadline: Instant,
     /// The first thing that has gone wrong.
     failure: Option<String>,
-    /// Why libvirt has got the guest although its QEMU had ended.
-    pub(super) yielded: Option<&'static str>,
-    /// The barred one, which libvirt could not be made to remove in time.
-    pub(super) leaves_definition: bool,
+    /// Since when their QEMU refuses to run or to take its images, and why.
+    refusal: Option<(Instant, String)>,
+    /// One that has no images does not show that.
+    pub(super) has_locked_theirs: bool,
+    /// What has last kept the handoff from going on.
+    hindrance: Option<String>,
     _turn: Turn,
 }
 
 impl Driver {
     pub fn after_restart(
         host: Arc<Host>,
-        stored: Stored,
+        (stored, course): (Stored, Course),
         ours: Option<Arc<GuestCopy>>,
         turn: Turn,
     ) -> Self {
@@ -76,9 +84,11 @@ impl Driver {
             stream: None,
             deadline: Instant::now(),
             failure: Some("the host's daemon was restarted".into()),
-            yielded: None,
-            leaves_definition: false,
+            refusal: None,
+            has_locked_theirs: false,
+            hindrance: None,
             stored,
+            course,
             _turn: turn,
         }
     }
@@ -92,24 +102,26 @@ impl Driver {
         turn: Turn,
     ) -> Result<()> {
         let ours = if let Task::Export(it) = &task { Some(it.copy.clone()) } else { None };
-        let mut this = Self::after_restart(host, stored, ours, turn);
+        let mut this = Self::after_restart(host, (stored, Course::default()), ours, turn);
         (this.task, this.libvirt, this.watch) = (task, Some(libvirt), Watch::Begun);
         (this.may_have_stray, this.failure) = (false, None);
         let whole = async move {
-            if let Err(cause) = this.stored.write(&*this.host.disk).await {
+            if let Err(cause) = this.host.begin_handoff(&this.stored).await {
                 this.call_off(format!("the host cannot write its record: {cause}"));
                 // Nothing has been done, and a disk that fails would keep the guest shut.
-                let _ = Stored::remove(&*this.host.disk).await;
                 this.host.update(|registry| registry.with_libvirt = None);
                 return Err(failed(this.failure.unwrap_or_default()));
             }
             this.run().await
         };
-        spawn(whole).await.map_err(stillpoint_api::Problem::unreachable)?
+        spawn(whole).await.map_err(Problem::unreachable)?
     }
 
     pub async fn run(mut self) -> Result<()> {
-        let (guest, mut last_cause) = (self.stored.guest.name.clone(), None);
+        if self.course.is_over {
+            self.remove_definition_later().await;
+            return Ok(());
+        }
         let view = loop {
             let outcome = match self.look().await {
                 Ok(view) => match (next(&view), view) {
@@ -125,24 +137,30 @@ impl Driver {
                 },
                 Err(problem) => Err(problem),
             };
-            if let Err(problem) = outcome {
-                if last_cause.as_ref() == Some(&problem.detail) {
-                    sleep(TRY_AGAIN).await;
-                } else {
-                    warn!(guest, %problem, "a step of the handoff with libvirt has failed");
-                }
-                last_cause = Some(problem.detail);
+            match outcome {
+                Ok(()) => self.hindrance = None,
+                Err(problem) if self.is_new_hindrance(&problem) => {}
+                Err(_) => sleep(TRY_AGAIN).await,
             }
         };
-        if self.stored.is_import() && self.stored.is_listed && !self.leaves_definition {
+        if self.stored.is_import() && self.stored.is_listed && !self.course.is_over {
             // Until then it would refuse the domain's name to an export.
             let _ = self.until_libvirt_sees_its_end().await;
         }
         let outcome = self.conclude(&view).await;
-        if self.leaves_definition {
+        if self.course.is_over {
             spawn(self.remove_definition_later());
         }
         outcome
+    }
+
+    fn is_new_hindrance(&mut self, problem: &Problem) -> bool {
+        let is_new = self.hindrance.as_ref() != Some(&problem.detail);
+        if is_new {
+            warn!(guest = self.stored.guest.name, %problem, "the handoff with libvirt is held up");
+            self.hindrance = Some(problem.detail.clone());
+        }
+        is_new
     }
 
     /// It keeps the turn, or it could remove the definition of a later handoff.
@@ -151,10 +169,13 @@ impl Driver {
         warn!(domain, "its barred definition stays until libvirt answers");
         while let Err(problem) = self.remove_definition().await {
             if self.libvirt.as_ref().is_some_and(|it| !it.is_broken()) {
-                return warn!(domain, %problem, "its barred definition stays");
+                warn!(domain, %problem, "its barred definition stays");
+                break;
             }
             sleep(10 * TRY_AGAIN).await;
         }
+        // A later daemon would only do the same.
+        let _ = self.host.remove_handoff().await;
     }
 
     /// True once the record is gone.
@@ -163,8 +184,25 @@ impl Driver {
         if let Some(hook) = &self.host.config.steps {
             hook.reached_with_libvirt(&format!("{step:?}")).await;
         }
-        let outcome = self.take(step, view.ours).await;
+        if view.is_refused && matches!(step, Step::Write(_) | Step::Define | Step::Forget) {
+            let is_stuck = |it: Domain| matches!(it.state, State::Unlocked | State::Stopped);
+            let refusal = self.refusal.clone().filter(|_| view.domain.is_some_and(is_stuck));
+            self.course.setback =
+                self.course.setback.take().or(refusal.map(|it| Setback::Refused(it.1)));
+        }
+        let outcome = self.take(step, view).await;
         self.hear();
+        let is_for_theirs = matches!(step, Step::ResumeTheirs | Step::LockTheirs);
+        match &outcome {
+            Err(problem) if is_for_theirs && self.libvirt.is_some() => {
+                self.refusal.get_or_insert((Instant::now(), problem.detail.clone()));
+            }
+            _ if is_for_theirs || step == Step::EndOurs => self.refusal = None,
+            _ if matches!(step, Step::Freeze { .. }) => {
+                self.failure = self.failure.take().or(self.refusal.clone().map(|it| it.1));
+            }
+            _ => {}
+        }
         match &outcome {
             Ok(_) => self.watch = self.watch.after(step),
             // If it has sealed, the watch may yet show that theirs has never run.
@@ -175,7 +213,7 @@ impl Driver {
                 }
             }
             // The same goes for a resume that finds their QEMU dead.
-            Err(_) if view.record.is_committed || step == Step::ResumeTheirs => {}
+            Err(_) if view.record.is_committed || is_for_theirs => {}
             Err(problem) => self.call_off(problem),
         }
         outcome
@@ -218,9 +256,6 @@ impl Driver {
 
     /// libvirt is asked only if the rules need its word. It is asked first, being the slowest.
     async fn look(&mut self) -> Result<View> {
-        if self.may_have_stray {
-            self.end_stray().await?;
-        }
         if self.stored.is_import()
             && self.watch == Watch::Launched
             && self.deadline < Instant::now()
@@ -231,7 +266,8 @@ impl Driver {
         if next(&view) != Step::Wait || view.theirs == Theirs::Frozen {
             return Ok(view);
         }
-        let domain = self.look_at_domain(view.theirs).await.ok();
+        let domain = self.look_at_domain(view.theirs).await;
+        let domain = domain.inspect_err(|problem| _ = self.is_new_hindrance(problem)).ok();
         self.hear();
         self.view(domain).await
     }
@@ -246,7 +282,9 @@ impl Driver {
         let Stored { record, is_listed, .. } = self.stored;
         let is_current = |it: &Domain| it.state != State::Off || theirs == Theirs::Gone;
         let domain = domain.filter(is_current);
-        Ok(View { record, watch: self.watch, ours, theirs, domain, is_listed })
+        let is_refused =
+            self.refusal.as_ref().is_some_and(|it| it.0.elapsed() > THEIRS_OBEYS_WITHIN);
+        Ok(View { record, watch: self.watch, ours, theirs, domain, is_listed, is_refused })
     }
 
     async fn look_at_theirs(&mut self) -> Result<Theirs> {
@@ -295,6 +333,7 @@ impl Driver {
     }
 
     async fn look_at_domain(&mut self, theirs: Theirs) -> Result<Domain> {
+        let may_be_fresh = !self.has_locked_theirs && self.watch != Watch::Resumed;
         let (libvirt, stored) = self.libvirt().await?;
         let (domain, is_import) = (&stored.domain, stored.is_import());
         let is_defined = can_boot(libvirt, domain).await?;
@@ -315,7 +354,13 @@ impl Driver {
             None | Some(Power::Off) => State::Off,
             Some(Power::Running) => State::Running,
             Some(Power::Stopped) if is_import => State::Stopped,
-            Some(_) => State::Paused,
+            Some(_) if stream == Stream::Active => State::Paused,
+            // Only a resume or our own step gives it its images.
+            Some(power) => match libvirt.has_its_images(domain).await? {
+                Some(false) => State::Unlocked,
+                None if !is_import && may_be_fresh && power != Power::Other => State::Unlocked,
+                _ => State::Paused,
+            },
         };
         if is_import && power == Some(Power::Other) {
             self.call_off("the domain has ceased to run");
@@ -330,7 +375,7 @@ impl Driver {
     pub(super) async fn until_libvirt_sees_its_end(&mut self) -> Result<()> {
         let wait = async {
             let (libvirt, stored) = self.libvirt().await?;
-            while libvirt.power(&stored.domain).await?.is_some_and(|power| power != Power::Off) {
+            while libvirt.is_active(&stored.domain).await? {
                 sleep(TRY_AGAIN).await;
             }
             Ok(())
@@ -338,33 +383,47 @@ impl Driver {
         timeout(END_SEEN_WITHIN, wait).await.map_err(|_| failed("libvirt still runs the domain"))?
     }
 
-    /// It has had nothing of the guest.
-    async fn end_stray(&mut self) -> Result<()> {
+    /// It has had nothing of the guest, and may have no monitor yet. The bar lets no other start.
+    pub(super) async fn end_stray(&mut self) -> Result<()> {
+        if !self.may_have_stray {
+            return Ok(());
+        }
         let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
-        if libvirt.power(domain).await?.is_some_and(|power| power != Power::Off) {
-            let stray = process_of(libvirt, domain).await?;
-            if stray.argument("-incoming").map_err(failed)?.is_some() {
-                stray.kill().await.map_err(failed)?;
-            }
+        if libvirt.is_active(domain).await?
+            && libvirt.live_xml(domain).await?.contains("'-incoming'")
+        {
+            libvirt.destroy(domain).await?;
         }
         self.may_have_stray = false;
         Ok(())
     }
 
+    async fn is_ours_off(&self) -> bool {
+        let Some(copy) = &self.ours else { return false };
+        let state = timeout(OURS_ANSWERS_WITHIN, self.host.refresh(copy)).await;
+        matches!(state, Ok(Ok(state)) if state.run_state() == RunState::Stopped)
+    }
+
     async fn conclude(&mut self, view: &View) -> Result<()> {
         let Stored { guest, domain, is_listed, cause, .. } = &self.stored;
         let (name, is_import) = (&guest.name, self.stored.is_import());
-        let failure = self.yielded.or(self.failure.as_deref()).unwrap_or("its stream has failed");
+        let failure = self.failure.as_deref().unwrap_or("its stream has failed");
         let verb = if is_import { "imported" } else { "exported" };
-        let setback = match (view.ours, is_listed) {
-            (Ours::Doubted, _) => Some(format!(
-                "{name} is paused, and may lack its last moments: {failure}. Resume it if that \
-                 is better than a new boot"
+        let setback = match (view.outcome(), &self.course.setback) {
+            (Outcome::Doubted, _) if self.is_ours_off().await => Some(format!(
+                "{name} is Stillpoint's, and is off: libvirt ran it meanwhile, until its QEMU ended"
             )),
-            (Ours::Gone, true) => Some(format!("{name} was not {verb}, and is lost: {failure}")),
-            (_, true) if !is_import => Some(format!("{name} stays with Stillpoint: {failure}")),
-            (_, false) if is_import => Some(format!("{name} stays with libvirt: {failure}")),
-            _ => self.yielded.map(|_| format!("{name} is libvirt's, and is off: {failure}")),
+            (Outcome::Doubted, _) => Some(format!(
+                "{name} is paused, and may be stale: {failure}. Reboot it, or resume it if libvirt \
+                 cannot have run it meanwhile"
+            )),
+            (Outcome::Lost, _) => Some(format!("{name} was not {verb}, and is lost: {failure}")),
+            (_, Some(setback)) if !is_listed => Some(format!("{name} {setback}")),
+            (Outcome::Undone, _) if is_import => {
+                Some(format!("{name} stays with libvirt: {failure}"))
+            }
+            (Outcome::Undone, _) => Some(format!("{name} stays with Stillpoint: {failure}")),
+            (Outcome::Done, _) => None,
         };
         let event = match &setback {
             None => LogEvent::new(&format!("guest_{verb}")).subject(guest.id).detail(&*domain.name),

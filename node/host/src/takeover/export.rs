@@ -1,5 +1,7 @@
 //! Why a VM cannot be given to libvirt, and the start of its export.
 
+use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,7 +16,9 @@ use tokio::time::timeout;
 use super::driver::{Driver, Task};
 use super::libvirt::{Definition, Domain};
 use super::record::Stored;
+use super::{failed, rpc};
 use crate::copy::{GuestCopy, facts_of};
+use crate::vm_files::ANSWERS_WITHIN;
 use crate::{Host, problem_of};
 
 /// What only an export's first daemon knows, and needs.
@@ -27,6 +31,10 @@ pub struct Departure {
 
 fn busy(guest: &str) -> Problem {
     Problem::new(Code::AlreadyMigrating, format!("{guest} is being moved, saved or deleted"))
+}
+
+fn refusal(guest: &str, cause: impl Display) -> Problem {
+    Problem::invalid(format!("{guest} cannot go to libvirt: {cause}"))
 }
 
 /// libvirt has no local folder.
@@ -59,6 +67,20 @@ pub fn runs_under_libvirt(guest: &str, state: &State) -> Result<bool> {
 }
 
 impl Host {
+    /// libvirt is given paths, whatever files they lead to. Returns the size of each disk.
+    pub(super) async fn check_files_for_domain(
+        &self,
+        copy: &GuestCopy,
+    ) -> Result<BTreeMap<String, u64>> {
+        let shape = copy.machine.shape();
+        let Some((files, vm)) = self.vm_files().zip(Vm::shown(&shape.machine)) else {
+            return Ok(BTreeMap::new());
+        };
+        let looked = timeout(ANSWERS_WITHIN, files.check_those_for_domain(vm, copy.machine.pid()));
+        let looked = looked.await.map_err(|_| failed("its storage does not answer"))?;
+        looked.map_err(|cause| refusal(&shape.name, cause))
+    }
+
     /// Returns once the guest is libvirt's, or is Stillpoint's as before.
     pub(crate) async fn export_guest(
         &self,
@@ -70,24 +92,37 @@ impl Host {
         let copy = self.registry.lock().addressee(guest.id).cloned();
         let guest = copy.as_ref().map_or(guest, |it| facts_of(it.machine.shape()));
         let GuestFacts { id, name, vcpus, memory_bytes, machine } = &guest;
-        let refuse = |cause| Problem::invalid(format!("{name} cannot go to libvirt: {cause}"));
+        let refuse = |cause: String| refusal(name, cause);
         let mut vm = Vm::shown(machine).ok_or_else(|| refuse("it is no VM".into()))?;
         let has_local_disks = vm.local_disks().next().is_some();
-        if let Some(folder) = self.qemu().and_then(|offer| offer.local_folder.clone()) {
-            spell_out_paths(&mut vm, Path::new(&folder));
-        }
+        let folder = self.qemu().and_then(|offer| offer.local_folder.clone());
+        folder.iter().for_each(|folder| spell_out_paths(&mut vm, Path::new(folder)));
         let (vcpus, memory_bytes) = (*vcpus, *memory_bytes);
-        let written = write_domain(&Leaving { name, id: id.0, vcpus, memory_bytes, vm: &vm });
-        let written = written.map_err(refuse)?;
+        let leaving = Leaving {
+            name,
+            id: id.0,
+            vcpus,
+            memory_bytes,
+            vm: &vm,
+            sizes: &BTreeMap::new(),
+            clock_offset_s: 0,
+        };
+        let written = write_domain(&leaving).map_err(refuse)?;
         let domain = Domain { name: written.name, uuid: written.uuid };
-        let (host, xml) = (self.config.name.clone(), written.defined);
-        let answer = Export { host, domain: domain.name.clone(), xml: xml.clone() };
+        let answer = |xml| Export { host: self.config.name.clone(), domain: name.clone(), xml };
 
         let (mut libvirt, socket) = self.open_libvirt().await?;
         let has_its_uuid = libvirt.power(&domain).await?.is_some();
         let Some(copy) = copy else {
-            let is_repeat = has_its_uuid && self.registry.lock().notes.deleted_below(*id).is_some();
-            return if is_repeat { Ok(answer) } else { Err(self.not_here(*id)) };
+            if !has_its_uuid || self.registry.lock().notes.deleted_below(*id).is_none() {
+                return Err(self.not_here(*id));
+            } else if autostart
+                && !libvirt.definition(&domain).await?.is_some_and(|it| it.autostart)
+            {
+                let detail = format!("libvirt already has {name}, without autostart");
+                return Err(Problem::new(Code::AlreadyExists, detail));
+            }
+            return Ok(answer(written.defined));
         };
         if has_its_uuid || libvirt.find(&domain.name).await?.is_some() {
             let detail = format!("libvirt already has a domain with the name or UUID of {name}");
@@ -102,6 +137,18 @@ impl Host {
             return Err(busy(name));
         }
         let _no_captures = copy.capturing.try_shut_out().ok_or_else(|| busy(name))?;
+        let folder = Path::new(folder.as_deref().unwrap_or_default());
+        let sizes = self.check_files_for_domain(&copy).await?.into_iter();
+        let sizes =
+            &sizes.map(|(path, bytes)| (folder.join(path).display().to_string(), bytes)).collect();
+        let clock_offset_s = state.clock_offset_s.unwrap_or(0);
+        let written =
+            write_domain(&Leaving { sizes, clock_offset_s, ..leaving }).map_err(refuse)?;
+        let (answer, xml) = (answer(written.defined.clone()), written.defined);
+        match libvirt.rehearse(&written.incoming).await {
+            Err(cause @ rpc::Error::Refused { .. }) => return Err(refusal(name, cause)),
+            rehearsed => rehearsed?,
+        }
         if dry_run {
             return Ok(answer);
         }

@@ -1,10 +1,11 @@
 //! What a running domain would become, why it cannot be taken, and the start of its import.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 use stillpoint_api::{
-    Code, Import, ImportTerms, LiveDomain, Loss, LossKind, NewGuest, Problem, QemuOffer, Result,
+    Code, Import, ImportTerms, LiveDomain, Loss, LossKind, NewGuest, Problem, QemuOffer, Result, Vm,
 };
 use stillpoint_handoff::takeover::{Direction, Record};
 use stillpoint_libvirt::{Choices, Imported, drift, translate};
@@ -13,7 +14,7 @@ use stillpoint_machine::takeover::TheirQemu;
 use tokio::time::timeout;
 
 use super::driver::{Driver, Task};
-use super::libvirt::{Domain, Libvirt, Power};
+use super::libvirt::{Domain, Libvirt, Power, awaits_reboot};
 use super::process::Process;
 use super::record::Stored;
 use super::{failed, rpc};
@@ -43,6 +44,39 @@ pub struct Arrival {
     pub theirs: TheirQemu,
     pub translator: Translator,
     pub definition: NewGuest,
+}
+
+/// What all domains are judged against.
+struct Setting<'a> {
+    terms: &'a ImportTerms,
+    socket: PathBuf,
+    users: Vec<(Domain, Vec<String>)>,
+}
+
+impl Setting<'_> {
+    /// A local disk leaves the host with its VM.
+    fn rivals(&self, domain: &Domain, vm: &Vm, local_folder: &Path) -> Vec<String> {
+        let rival = |path: PathBuf| {
+            let has_it = |files: &[String]| files.iter().any(|it| path == Path::new(it));
+            let (other, _) = self.users.iter().find(|it| it.0 != *domain && has_it(&it.1))?;
+            let (name, path) = (&other.name, path.display());
+            Some(format!("the domain {name} has {path} too; eject that, or keep it in a vm_folder"))
+        };
+        vm.local_disks().filter_map(|disk| rival(local_folder.join(&disk.path))).collect()
+    }
+}
+
+/// libvirt gives a tap the MTU of its bridge, and a hook's card has none unless it names one.
+fn lost_mtus(vm: &Vm, live: &str) -> Vec<Loss> {
+    let lost = |mac: &String| {
+        let mtu =
+            std::fs::read_to_string(format!("/sys/class/net/{}/mtu", drift::tap_of(live, mac)?));
+        let mtu = mtu.ok()?.trim().parse::<u32>().ok().filter(|it| *it > 1500)?;
+        let what = format!("the MTU of {mtu} of the card {mac}, which has no <mtu>: it gets 1500");
+        Some(Loss { kind: LossKind::Devices, what })
+    };
+    let cards = vm.nics.iter().filter(|it| it.is_hooks() && it.mtu.is_none());
+    cards.filter_map(|it| lost(it.mac.as_ref()?)).collect()
 }
 
 struct Survey {
@@ -82,6 +116,13 @@ async fn hindrances(libvirt: &mut Libvirt, domain: &Domain) -> Result<Vec<String
     if status == "postmigrate" {
         all.push("it has been paused since an earlier migration; resume it once".into());
     }
+    // Its stream would store them in the image.
+    let nodes = libvirt.ask_qemu(domain, "query-named-block-nodes").await?;
+    let bitmaps =
+        nodes.as_array().into_iter().flatten().filter_map(|it| it["dirty-bitmaps"].as_array());
+    if bitmaps.flatten().any(|it| it["persistent"] == true) {
+        all.push("no lock can guard an image with bitmaps; use `virsh checkpoint-delete`".into());
+    }
     if is_streaming
         || libvirt.has_job(domain).await?
         || libvirt.ask_qemu(domain, "query-block-jobs").await? != json!([])
@@ -98,14 +139,15 @@ impl Host {
         name: Option<String>,
         terms: &ImportTerms,
     ) -> Result<Vec<(Import, u64)>> {
-        let (mut libvirt, _) = self.open_libvirt().await?;
+        let (mut libvirt, socket) = self.open_libvirt().await?;
+        let setting = Setting { terms, socket, users: libvirt.users_of_files().await? };
         let domains = match &name {
             Some(name) => vec![self.find_domain(&mut libvirt, name).await?],
             None => libvirt.active_domains().await?,
         };
         let mut all = Vec::new();
         for domain in domains {
-            let shown = self.survey(&mut libvirt, &domain, terms).await?.shown;
+            let shown = self.survey(&mut libvirt, &domain, &setting).await?.shown;
             let digest = digest(&shown);
             all.push((shown, digest));
         }
@@ -122,12 +164,12 @@ impl Host {
         &self,
         libvirt: &mut Libvirt,
         domain: &Domain,
-        terms: &ImportTerms,
+        setting: &Setting<'_>,
     ) -> Result<Survey> {
         let (host, name) = (self.config.name.clone(), domain.name.clone());
         let shown = Import { host, domain: name, ..Import::default() };
         let mut survey = Survey { shown, found: None };
-        match self.fill_in(&mut survey, libvirt, domain, terms).await {
+        match self.fill_in(&mut survey, libvirt, domain, setting).await {
             Err(problem) if libvirt.is_broken() => return Err(problem),
             Err(problem) => survey.shown.refusals.push(problem.detail),
             Ok(()) => {}
@@ -140,14 +182,19 @@ impl Host {
         Survey { shown, found }: &mut Survey,
         libvirt: &mut Libvirt,
         domain: &Domain,
-        terms: &ImportTerms,
+        setting: &Setting<'_>,
     ) -> Result<()> {
         match libvirt.power(domain).await? {
             Some(Power::Running | Power::PausedByUser) => {}
             Some(Power::Off) | None => return Err(failed("it is shut off; import its XML")),
-            Some(_) => return Err(failed("it neither runs nor has been paused by a user")),
+            Some(_) => {
+                return Err(failed("it neither runs nor has been paused by a user; resume it"));
+            }
         }
         shown.refusals = hindrances(libvirt, domain).await?;
+        if awaits_reboot(&setting.socket, domain).await {
+            shown.refusals.push("libvirt is rebooting it; let that end".into());
+        }
         let process = process_of(libvirt, domain).await?;
         shown.refusals.extend(process.check_rights().err());
         let asked = json!({"command-line": "info ramblock"});
@@ -155,7 +202,7 @@ impl Host {
         let uncached = uncached_images(&libvirt.ask_qemu(domain, "query-block").await?);
         let blocks = blocks.as_str().unwrap_or("").into();
         let theirs = TheirQemu { pid: process.id.pid, blocks, uncached };
-        let bridge = terms.bridges.clone().into_iter().collect();
+        let bridge = setting.terms.bridges.clone().into_iter().collect();
         let blocks = Some(theirs.blocks.clone());
         let offers = Vec::from_iter(self.qemu().as_deref().cloned());
         let local_folder = offers.iter().flat_map(|offer| offer.local_folder.clone());
@@ -184,6 +231,11 @@ impl Host {
             let what = "its autostart; `guest set --restart` is the nearest".into();
             shown.losses.push(Loss { kind: LossKind::Unnoticed, what });
         }
+        let local_folder = translator.offers.first().and_then(|it| it.local_folder.as_deref());
+        if let Some(vm) = &guest.vm {
+            shown.losses.extend(lost_mtus(vm, &live));
+            shown.refusals.extend(setting.rivals(domain, vm, local_folder.unwrap_or("").as_ref()));
+        }
         // The controller names what the offer itself rules out.
         let vm = guest.vm.clone().filter(|vm| vm.obstacle(translator.offers.first()).is_none());
         if let Some((files, vm)) = self.vm_files().zip(vm) {
@@ -207,7 +259,9 @@ impl Host {
         let domain = self.find_domain(&mut libvirt, &wanted.name).await?;
         libvirt.follow(&domain).await?;
         let images = drift::images_of(&libvirt.live_xml(&domain).await?).map_err(failed)?;
-        let Survey { shown, found } = self.survey(&mut libvirt, &domain, &wanted.terms).await?;
+        let setting =
+            Setting { terms: &wanted.terms, socket, users: libvirt.users_of_files().await? };
+        let Survey { shown, found } = self.survey(&mut libvirt, &domain, &setting).await?;
         if !shown.refusals.is_empty() {
             return Err(Problem::invalid(shown.refusals.join("; ")));
         }
@@ -220,7 +274,7 @@ impl Host {
             guest: reservation.1.guest.clone(),
             generation: 0,
             is_listed: false,
-            socket,
+            socket: setting.socket,
             definition: libvirt.definition(&domain).await?,
             domain,
             images,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use stillpoint_libvirt::drift;
 
 use super::rpc::{Arguments, Connection, Error, Procedure, Result, Values};
 
@@ -16,13 +17,17 @@ const BARRIER_WITHIN: Duration = Duration::from_secs(3);
 
 const URI: &str = "qemu:///system";
 const SOCKET: &str = "/run/libvirt/libvirt-sock";
+/// Where the modular daemons run without their proxy.
+const MODULAR_SOCKET: &str = "/run/libvirt/virtqemud-sock";
 
 const fn remote(number: u32) -> Procedure {
     Procedure(0x2000_8086, number)
 }
 const OPEN: Procedure = remote(1);
+const CREATE: Procedure = remote(9);
 const CREATE_XML: Procedure = remote(10);
 const DEFINE_XML: Procedure = remote(11);
+const DESTROY: Procedure = remote(12);
 const GET_XML_DESC: Procedure = remote(14);
 const GET_AUTOSTART: Procedure = remote(15);
 const LOOKUP_BY_NAME: Procedure = remote(23);
@@ -30,16 +35,21 @@ const RESUME: Procedure = remote(28);
 const SET_AUTOSTART: Procedure = remote(29);
 const AUTH_LIST: Procedure = remote(66);
 const AUTH_POLKIT: Procedure = remote(70);
+const XML_TO_NATIVE: Procedure = remote(136);
 const IS_PERSISTENT: Procedure = remote(151);
 const GET_JOB_INFO: Procedure = remote(163);
 const HAS_MANAGED_SAVE: Procedure = remote(183);
+const SNAPSHOT_CREATE_XML: Procedure = remote(185);
+const SNAPSHOT_GET_XML_DESC: Procedure = remote(186);
 const SNAPSHOT_NUM: Procedure = remote(187);
+const SNAPSHOT_LIST_NAMES: Procedure = remote(188);
 const GET_STATE: Procedure = remote(212);
 const UNDEFINE_FLAGS: Procedure = remote(231);
 const SET_METADATA: Procedure = remote(264);
 const LIST_ALL_DOMAINS: Procedure = remote(273);
 const REGISTER_EVENT: Procedure = remote(316);
 const LIFECYCLE_EVENT: Procedure = remote(318);
+const RESET_EVENT: Procedure = remote(319);
 const METADATA_EVENT: Procedure = remote(379);
 const LIST_ALL_CHECKPOINTS: Procedure = remote(413);
 const MONITOR_COMMAND: Procedure = Procedure(0x2000_8087, 1);
@@ -54,6 +64,12 @@ pub fn libvirt_socket(uri: &str) -> std::result::Result<PathBuf, &'static str> {
     let (base, socket) = uri.split_once("?socket=").unwrap_or((uri, SOCKET));
     let is_local = base.replace("+unix", "") == URI && socket.starts_with('/');
     is_local.then(|| socket.into()).ok_or("it is qemu:///system, or qemu:///system?socket=PATH")
+}
+
+/// Whether `virsh reboot` waits for the guest to shut down. Only libvirt's own notes show that.
+pub async fn awaits_reboot(socket: &Path, domain: &Domain) -> bool {
+    let notes = socket.with_file_name(format!("qemu/{}.xml", domain.name));
+    tokio::fs::read_to_string(notes).await.is_ok_and(|it| it.contains("<fakereboot/>"))
 }
 
 /// libvirt finds it by its UUID alone.
@@ -100,6 +116,7 @@ pub enum Power {
 #[derive(Default)]
 pub struct Heard {
     pub was_resumed: bool,
+    pub was_reset: bool,
     has_stopped: bool,
     barriers: usize,
 }
@@ -119,7 +136,13 @@ fn unless_absent<T>(answer: Result<T>) -> Result<Option<T>> {
 impl Libvirt {
     pub async fn open(socket: &Path) -> Result<Self> {
         const POLKIT: u32 = 2;
-        let mut this = Self { connection: Connection::to(socket).await?, heard: Heard::default() };
+        let connection = match Connection::to(socket).await {
+            Err(cause) if socket == Path::new(SOCKET) => {
+                Connection::to(MODULAR_SOCKET.as_ref()).await.or(Err(cause))?
+            }
+            connection => connection?,
+        };
+        let mut this = Self { connection, heard: Heard::default() };
         let mut ways = this.call(AUTH_LIST, Arguments::default()).await?;
         if ways.number()? > 0 && ways.number()? == POLKIT {
             this.call(AUTH_POLKIT, Arguments::default()).await?;
@@ -138,8 +161,22 @@ impl Libvirt {
 
     /// Those that have a process.
     pub async fn active_domains(&mut self) -> Result<Vec<Domain>> {
-        let mut list =
-            self.call(LIST_ALL_DOMAINS, Arguments::default().number(1).number(1)).await?;
+        self.list(1).await
+    }
+
+    /// Each domain, whether it runs or not, with the files that its XML names.
+    pub async fn users_of_files(&mut self) -> Result<Vec<(Domain, Vec<String>)>> {
+        let mut all = Vec::new();
+        for domain in self.list(0).await? {
+            let xml = unless_absent(self.live_xml(&domain).await)?;
+            all.extend(xml.and_then(|it| drift::files_of(&it).ok()).map(|files| (domain, files)));
+        }
+        Ok(all)
+    }
+
+    async fn list(&mut self, flags: u32) -> Result<Vec<Domain>> {
+        let asked = Arguments::default().number(1).number(flags);
+        let mut list = self.call(LIST_ALL_DOMAINS, asked).await?;
         (0..list.number()?).map(|_| Domain::read(&mut list)).collect()
     }
 
@@ -178,6 +215,26 @@ impl Libvirt {
 
     pub async fn snapshots(&mut self, domain: &Domain) -> Result<u32> {
         Ok(self.call(SNAPSHOT_NUM, domain.arguments().number(0)).await?.number()?)
+    }
+
+    /// The XML of each.
+    pub async fn describe_snapshots(&mut self, domain: &Domain) -> Result<Vec<String>> {
+        const WITH_SECRETS: u32 = 1;
+        let asked = domain.arguments().number(self.snapshots(domain).await?).number(0);
+        let (mut names, mut all) = (self.call(SNAPSHOT_LIST_NAMES, asked).await?, Vec::new());
+        for _ in 0..names.number()? {
+            let asked =
+                domain.write(Arguments::default().text(&names.text()?)).number(WITH_SECRETS);
+            all.push(self.call(SNAPSHOT_GET_XML_DESC, asked).await?.text()?);
+        }
+        Ok(all)
+    }
+
+    pub async fn redefine_snapshot(&mut self, domain: &Domain, xml: &str) -> Result<()> {
+        const REDEFINE: u32 = 1;
+        self.call(SNAPSHOT_CREATE_XML, domain.arguments().text(xml).number(REDEFINE))
+            .await
+            .map(drop)
     }
 
     pub async fn checkpoints(&mut self, domain: &Domain) -> Result<u32> {
@@ -222,6 +279,31 @@ impl Libvirt {
         self.call(CREATE_XML, Arguments::default().text(xml).number(1)).await.map(drop)
     }
 
+    /// Has libvirt make a QEMU's command line of it, which takes most of a start's checks.
+    pub async fn rehearse(&mut self, xml: &str) -> Result<()> {
+        let asked = Arguments::default().text("qemu-argv").text(xml).number(0);
+        self.call(XML_TO_NATIVE, asked).await.map(drop)
+    }
+
+    pub async fn start(&mut self, domain: &Domain) -> Result<()> {
+        self.call(CREATE, domain.arguments()).await.map(drop)
+    }
+
+    pub async fn destroy(&mut self, domain: &Domain) -> Result<()> {
+        self.call(DESTROY, domain.arguments()).await.map(drop)
+    }
+
+    pub async fn is_active(&mut self, domain: &Domain) -> Result<bool> {
+        Ok(self.power(domain).await?.is_some_and(|power| power != Power::Off))
+    }
+
+    /// None if it has none, or its QEMU is too old to say.
+    pub async fn has_its_images(&mut self, domain: &Domain) -> Result<Option<bool>> {
+        let nodes = self.ask_qemu(domain, "query-named-block-nodes").await?;
+        let all = nodes.as_array().into_iter().flatten().filter_map(|it| it["active"].as_bool());
+        Ok(all.min())
+    }
+
     pub async fn resume(&mut self, domain: &Domain) -> Result<()> {
         self.call(RESUME, domain.arguments()).await.map(drop)
     }
@@ -253,8 +335,8 @@ impl Libvirt {
 
     /// From now on its events are [heard](Self::heard). It need not exist yet.
     pub async fn follow(&mut self, domain: &Domain) -> Result<()> {
-        const LIFECYCLE_AND_METADATA: [u32; 2] = [0, 23];
-        for kind in LIFECYCLE_AND_METADATA {
+        const LIFECYCLE_RESET_AND_METADATA: [u32; 3] = [0, 1, 23];
+        for kind in LIFECYCLE_RESET_AND_METADATA {
             let asked = domain.write(Arguments::default().number(kind).number(1));
             self.call(REGISTER_EVENT, asked).await?;
         }
@@ -266,6 +348,10 @@ impl Libvirt {
         const RESUMED: u32 = 4;
         const STOPPED: u32 = 5;
         for (procedure, mut values) in self.connection.take_events() {
+            if procedure == RESET_EVENT {
+                self.heard.was_reset = true;
+                continue;
+            }
             let (_callback, _, what) =
                 (values.number()?, Domain::read(&mut values)?, values.number()?);
             match (procedure, what) {

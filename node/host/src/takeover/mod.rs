@@ -15,6 +15,7 @@ mod record;
 mod rpc;
 mod steps;
 
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,16 +24,18 @@ use stillpoint_api::{Code, Problem, Result};
 use stillpoint_protocol::spawn;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use tokio::time::timeout;
+use tracing::warn;
 
 use self::driver::Driver;
 use self::libvirt::Libvirt;
 pub use self::libvirt::libvirt_socket;
-use self::record::Stored;
+use self::record::{Course, Stored};
 use crate::{Disk, Host, Platform};
 
 const TURN_WITHIN: Duration = Duration::from_secs(60);
 /// A disk that hangs must not keep down a daemon that has no dealings with libvirt.
 const GLANCE: Duration = Duration::from_millis(300);
+const READS_WITHIN: Duration = Duration::from_secs(5);
 
 /// Held by the handoff that is under way.
 #[derive(Default)]
@@ -52,24 +55,59 @@ fn failed(cause: impl std::fmt::Display) -> Problem {
     Problem::new(Code::Failed, cause)
 }
 
-/// The handoff that an earlier daemon has left. No guest may be adopted before that is known.
-pub async fn unfinished(disk: &dyn Disk, machine: Option<&dyn Platform>) -> Result<Option<Stored>> {
-    match machine.filter(|it| it.runtime_folder().is_some() && it.vms().is_some()) {
-        None => Ok(None),
-        Some(machine) if machine.libvirt_socket().is_some() => {
-            Stored::read(disk).await.map_err(failed)
-        }
-        Some(_) => Ok(timeout(GLANCE, Stored::read(disk)).await.ok().and_then(|it| it.ok()?)),
+/// It is there from before a record is written until that is gone, or the machine boots.
+fn sign_of_handoff(machine: Option<&dyn Platform>) -> Option<PathBuf> {
+    Some(machine?.runtime_folder()?.join("with-libvirt"))
+}
+
+/// The handoff that an earlier daemon has left. No guest may be adopted before that is known. One
+/// from before the machine's boot has no copy left, and its bar keeps libvirt from booting a second.
+pub async fn unfinished(
+    disk: &dyn Disk,
+    machine: Option<&dyn Platform>,
+) -> Result<Option<(Stored, Course)>> {
+    let Some(sign) = sign_of_handoff(machine.filter(|it| it.vms().is_some())) else {
+        return Ok(None);
+    };
+    if machine.is_some_and(|it| it.libvirt_socket().is_none()) {
+        return Ok(timeout(GLANCE, Stored::read(disk)).await.ok().and_then(|it| it.ok()?));
+    } else if sign.try_exists().unwrap_or(true) {
+        return Stored::read(disk).await.map_err(failed);
     }
+    let read = timeout(READS_WITHIN, Stored::read(disk)).await.map_err(io::Error::from).flatten();
+    Ok(read.inspect_err(|cause| warn!(%cause, "no handoff with libvirt is resumed")).ok().flatten())
 }
 
 impl Host {
-    pub(crate) fn resume_handoff(&self, stored: Stored) {
+    async fn begin_handoff(&self, stored: &Stored) -> io::Result<()> {
+        if Stored::read(&*self.disk).await?.is_some() {
+            return Err(io::Error::other("it has an earlier one; restart its daemon"));
+        }
+        self.sign_handoff()?;
+        let written = stored.write(&*self.disk, &Course::default()).await;
+        if written.is_err() {
+            let _ = self.remove_handoff().await;
+        }
+        written
+    }
+
+    fn sign_handoff(&self) -> io::Result<()> {
+        sign_of_handoff(self.config.platform.as_deref()).map_or(Ok(()), |it| std::fs::write(it, ""))
+    }
+
+    async fn remove_handoff(&self) -> io::Result<()> {
+        Stored::remove(&*self.disk).await?;
+        let _ = sign_of_handoff(self.config.platform.as_deref()).map(std::fs::remove_file);
+        Ok(())
+    }
+
+    pub(crate) fn resume_handoff(&self, (stored, course): (Stored, Course)) {
         let turn = self.takeovers.0.clone().try_lock_owned().expect("no call has been served");
+        let _ = self.sign_handoff();
         let mut registry = self.registry.lock();
-        registry.with_libvirt = Some(stored.report());
+        registry.with_libvirt = (!course.is_over).then(|| stored.report());
         let ours = registry.copies_of(stored.guest.id).first();
-        spawn(Driver::after_restart(self.shared(), stored, ours.cloned(), turn).run());
+        spawn(Driver::after_restart(self.shared(), (stored, course), ours.cloned(), turn).run());
     }
 
     async fn open_libvirt(&self) -> Result<(Libvirt, PathBuf)> {

@@ -1,24 +1,26 @@
 //! What each step of the rules does.
 
+use std::io::ErrorKind;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
 
 use serde_json::json;
 use stillpoint_api::Result;
-use stillpoint_handoff::takeover::{Ours, Record, Step};
+use stillpoint_handoff::takeover::{Direction, Ours, Record, Step, Theirs, View};
 use stillpoint_machine::MachineError;
 use stillpoint_machine::takeover::Takeover;
 use tokio::time::{Instant, timeout, timeout_at};
 use tracing::{info, warn};
 
-use super::definition::Remains;
+use super::definition::can_boot;
 use super::driver::{Driver, Task};
 use super::export::runs_under_libvirt;
 use super::failed;
 use super::import::process_of;
+use super::libvirt::awaits_reboot;
 use super::process::Process;
-use super::record::Stored;
+use super::record::{Course, Setback, Stored};
 use crate::notes::Notes;
 use crate::problem_of;
 use crate::record::DISK_PATIENCE;
@@ -35,9 +37,9 @@ fn out_of_turn() -> stillpoint_api::Problem {
 
 impl Driver {
     /// True once the record is gone.
-    pub(super) async fn take(&mut self, step: Step, ours: Ours) -> Result<bool> {
-        if let Some(reason) = self.reason_to_yield(step, ours).await? {
-            return self.yield_to_libvirt(reason).await.map(|()| false);
+    pub(super) async fn take(&mut self, step: Step, view: &View) -> Result<bool> {
+        if let Some(setback) = self.reason_to_yield(step, view).await? {
+            return self.yield_to_libvirt(setback).await.map(|()| false);
         }
         match step {
             Step::Wait | Step::CallOff => {}
@@ -46,7 +48,8 @@ impl Driver {
             Step::List => {
                 self.stored.is_listed = true;
                 // The guest is stopped, and `forget` insists on this.
-                let _ = timeout(DISK_PATIENCE, self.stored.write(&*self.host.disk)).await;
+                let _ =
+                    timeout(DISK_PATIENCE, self.stored.write(&*self.host.disk, &self.course)).await;
             }
             Step::Unlist => self.unlist().await?,
 
@@ -73,12 +76,24 @@ impl Driver {
             }
             Step::Freeze { .. } => self.their_process()?.freeze().await.map_err(failed)?,
             Step::Thaw => self.their_process()?.thaw().map_err(failed)?,
-            Step::Confirm { .. } => self.confirm().await?,
+            Step::Confirm { .. } => self.confirm(view.theirs).await?,
             Step::ResumeTheirs => {
                 let (libvirt, stored) = self.libvirt().await?;
                 libvirt.resume(&stored.domain).await?;
             }
-            Step::KillTheirs => self.their_process()?.kill().await.map_err(failed)?,
+            Step::LockTheirs => {
+                let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
+                let active = json!({"active": true});
+                libvirt.tell_qemu(domain, "blockdev-set-active", active, None).await?;
+                self.has_locked_theirs = true;
+            }
+            Step::KillTheirs => match self.their_process()?.kill().await {
+                Err(cause) if cause.kind() == ErrorKind::PermissionDenied => {
+                    let (libvirt, stored) = self.libvirt().await?;
+                    libvirt.destroy(&stored.domain).await?;
+                }
+                killed => killed.map_err(failed)?,
+            },
         }
         Ok(false)
     }
@@ -99,7 +114,7 @@ impl Driver {
 
     async fn write(&mut self, record: Record) -> Result<()> {
         let stored = Stored { record, ..self.stored.clone() };
-        let written = stored.write(&*self.host.disk).await;
+        let written = stored.write(&*self.host.disk, &self.course).await;
         // A commit that has failed may be on the disk. It means nothing without our copy.
         if written.is_err() && stored.is_import() {
             self.end_ours().await;
@@ -112,30 +127,27 @@ impl Driver {
 
     /// The rules take the end of their QEMU for the end of their copy. So before a step that keeps
     /// the guest for that reason, this says whether libvirt has something later than we have.
-    async fn reason_to_yield(&mut self, step: Step, ours: Ours) -> Result<Option<&'static str>> {
+    async fn reason_to_yield(&mut self, step: Step, view: &View) -> Result<Option<Setback>> {
         let is_export = !self.stored.is_import();
         let is_ours_current = match step {
             Step::List if !self.stored.record.is_committed => false,
             Step::DoubtOurs if is_export => false,
-            Step::Forget if is_export && self.stored.is_listed && ours == Ours::Gone => false,
+            Step::Forget if is_export && view.is_listed && view.ours == Ours::Gone => false,
             Step::StartOurs { .. } if is_export => true,
+            Step::EndOurs if is_export && view.theirs == Theirs::Gone => {
+                return Ok(Some(self.remains().await.ok().flatten().unwrap_or(Setback::Ended)));
+            }
             _ => return Ok(None),
         };
-        Ok(match self.remains().await? {
-            Remains::Memory => Some("libvirt has saved it meanwhile"),
-            // Our copy has the file that has become a base.
-            Remains::NewImage if !is_ours_current => {
-                Some("it got a new image meanwhile, and libvirt's QEMU has ended")
-            }
-            _ => None,
-        })
+        // With a new image, our copy has the file that has become a base.
+        Ok(self.remains().await?.filter(|it| *it == Setback::Saved || !is_ours_current))
     }
 
-    async fn yield_to_libvirt(&mut self, reason: &'static str) -> Result<()> {
+    async fn yield_to_libvirt(&mut self, setback: Setback) -> Result<()> {
+        self.course.setback = Some(setback);
         if !self.stored.is_import() {
             self.write(Record { is_committed: true, ..self.stored.record }).await?;
         }
-        self.yielded = Some(reason);
         self.end_ours().await;
         Ok(())
     }
@@ -164,6 +176,11 @@ impl Driver {
     }
 
     async fn start_stream(&mut self) -> Result<()> {
+        let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
+        let own = libvirt.ask_qemu(domain, "query-migrate-parameters").await?;
+        let limits = ["max-bandwidth", "downtime-limit"].map(|key| (key, own[key].clone()));
+        self.course.limits = Some(limits.into_iter().collect());
+        self.write(self.stored.record).await?;
         let stream = self.connect_theirs().await?;
         let Task::Import(arrival) = &self.task else { return Err(out_of_turn()) };
         self.in_time(self.our_copy()?.receive(&arrival.theirs, stream)).await?;
@@ -174,11 +191,19 @@ impl Driver {
         Ok(())
     }
 
-    async fn confirm(&mut self) -> Result<()> {
+    async fn confirm(&mut self, theirs: Theirs) -> Result<()> {
         let task = std::mem::replace(&mut self.task, Task::Finish);
-        let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
-        let Task::Import(arrival) = task else { return Ok(libvirt.hear_its_end().await?) };
+        let (libvirt, Stored { domain, record, socket, .. }) = self.libvirt().await?;
+        if record.direction == Direction::Export && theirs == Theirs::Gone {
+            return Ok(libvirt.hear_its_end().await?);
+        }
         libvirt.pass_barrier(domain).await?;
+        let Task::Import(arrival) = task else { return Ok(()) };
+        if libvirt.heard()?.was_reset || awaits_reboot(socket, domain).await {
+            return Err(failed("the domain was rebooted meanwhile"));
+        } else if can_boot(libvirt, domain).await? {
+            return Err(failed("the domain was defined again meanwhile"));
+        }
         // After a snapshot, say, our copy would run on the file that has become its base.
         match arrival.translator.read(libvirt, domain).await? {
             Ok(now) if now.guest == arrival.definition => Ok(()),
@@ -188,10 +213,12 @@ impl Driver {
 
     async fn launch_theirs(&mut self) -> Result<()> {
         let Task::Export(departure) = &self.task else { return Err(out_of_turn()) };
-        let xml = departure.incoming.clone();
+        let (xml, copy) = (departure.incoming.clone(), departure.copy.clone());
         self.bar_definition().await?;
         self.may_have_stray = true;
         self.libvirt().await?.0.create_paused(&xml).await?;
+        // A file may have been replaced just before libvirt opened it.
+        self.host.check_files_for_domain(&copy).await?;
         self.stream = Some(self.connect_theirs().await?);
         let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
         let process = process_of(libvirt, domain).await?;
@@ -230,9 +257,9 @@ impl Driver {
             self.until_noted(|notes| notes.deleted_below(id).is_some()).await?;
         } else {
             warn!(guest = guest.name, "it has been started elsewhere, so libvirt does not get it");
-            stored.definition = None;
+            (stored.definition, self.course.setback) = (None, Some(Setback::StartedElsewhere));
         }
-        stored.write(&*self.host.disk).await.map_err(failed)?;
+        stored.write(&*self.host.disk, &self.course).await.map_err(failed)?;
         self.stored = stored;
         Ok(())
     }
@@ -249,23 +276,36 @@ impl Driver {
         }
         if !stored.is_listed && stored.is_import() {
             host.disown_disks(&stored.guest).await?;
+            if let Some(limits) = self.course.limits.clone() {
+                let (libvirt, _) = self.libvirt().await?;
+                // It fails if that QEMU has ended.
+                let _ =
+                    libvirt.tell_qemu(&stored.domain, "migrate-set-parameters", limits, None).await;
+            }
         }
         if stored.is_listed && stored.is_import() {
             // From here on, a guest that has no process must count as lost.
-            stored.write(&*host.disk).await.map_err(failed)?;
+            stored.write(&*host.disk, &self.course).await.map_err(failed)?;
             let id = stored.guest.id;
             host.note(|notes| _ = notes.residents.insert(id, (stored.guest, 0)));
             self.until_noted(|notes| notes.resident(id).is_some()).await?;
         }
+        let mut is_done = true;
         match stored.definition.filter(|_| !stored.is_listed) {
             Some(definition) => self.finish_definition(definition.autostart).await?,
-            // The bar keeps it safe, and the guest takes no command until the record is gone.
+            // The bar keeps it safe, and the guest takes no command meanwhile.
             None => {
                 let removed = timeout(LIBVIRT_GLANCE, self.remove_definition()).await;
-                self.leaves_definition = !matches!(removed, Ok(Ok(())));
+                is_done = matches!(removed, Ok(Ok(())));
             }
         }
-        Stored::remove(&*host.disk).await.map_err(failed)?;
+        if is_done {
+            host.remove_handoff().await.map_err(failed)?;
+        } else {
+            let course = Course { is_over: true, ..self.course.clone() };
+            self.stored.write(&*host.disk, &course).await.map_err(failed)?;
+            self.course = course;
+        }
         host.update(|registry| registry.with_libvirt = None);
         host.beat_now.notify_one();
         Ok(())

@@ -81,7 +81,6 @@ async fn a_hooks_cleanup_that_fails_is_a_problem_of_its_host() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the daemon stays down")]
 async fn a_daemon_beside_libvirt_starts_although_its_data_disk_cannot_be_read() {
     let dir = scratch();
     let uri = format!("qemu+unix:///system?socket={}/absent", dir.path().display());

@@ -2,7 +2,9 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use stillpoint_api::{DomainCount, Import, ImportTerms, LossKind, NewImport, variant, word};
+use stillpoint_api::{
+    DomainCount, GuestState, Import, ImportTerms, LossKind, NewImport, variant, word,
+};
 use stillpoint_machine::takeover::DOUBTING_HOLDER;
 
 use super::import::{list, pair};
@@ -44,8 +46,15 @@ pub async fn import(session: &Session, new: NewImport) -> Result<()> {
     session.show(&import, describe);
     ensure!(import.refusals.is_empty(), Unfinished("it would be refused".into()));
     let mut holds = import.guest.iter().flat_map(|guest| &guest.holds);
-    let doubt = "libvirt's QEMU died meanwhile, so the VM may lack its last moments. \
-                 Resume it, if that is better than a new boot";
+    let doubt = match import.guest.as_ref().map(|it| it.state) {
+        Some(GuestState::Stopped) => {
+            "libvirt ran the VM meanwhile, until its QEMU ended, so it is off"
+        }
+        _ => {
+            "libvirt's QEMU died meanwhile, so the VM may be stale. Reboot it, or resume it if \
+             libvirt cannot have run it meanwhile"
+        }
+    };
     ensure!(holds.all(|hold| hold.holder != DOUBTING_HOLDER), Unfinished(doubt.into()));
     Ok(())
 }

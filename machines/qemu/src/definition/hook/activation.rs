@@ -174,7 +174,7 @@ impl Job {
 
     /// None if it was called off.
     fn call(self: &Arc<Self>, generation: u64) -> io::Result<Option<ExitStatus>> {
-        let Call { hook, taps, vm, labels } = &self.call;
+        let Call { hook, taps, vm, labels, .. } = &self.call;
         let (orders, mut go) = io::pipe()?;
         let mut child = (Command::new("/bin/sh").args(["-c", &[TRY_LOG, SCRIPT].concat()]))
             .args([&hook.program, &hook.log])

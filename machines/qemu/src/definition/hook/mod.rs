@@ -15,6 +15,8 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,7 +47,8 @@ const TRY_LOG: &str = r#"
 /// Its input is a socket to the supervisor. Its output is a pipe that ends with QEMU, and its
 /// standard error has the guest's [turns].
 ///
-/// Each order has six lines, and `owe` says what the last cleanup gets.
+/// Each order has six lines, and `owe` says what the last cleanup gets. So does `leave`, for a VM
+/// that libvirt keeps.
 const KEEPER: &str = r#"
     trap '' HUP PIPE
     note=$1; shift
@@ -57,18 +60,20 @@ const KEEPER: &str = r#"
     while read -r verb && read -r program && read -r log && read -r taps && read -r vm &&
         read -r labels; do
         case $verb in
-        owe) set -- "$program" "$log" "$taps" "$vm" "$labels" ;;
+        owe | leave) set -- "$program" "$log" "$taps" "$vm" "$labels"; last=$verb ;;
         *) call "$verb" "$program" "$log" "$taps" "$vm" "$labels" ;;
         esac
         echo $? >&0
     done
     cat <&1 >/dev/null
+    [ "$last" != leave ] || export STILLPOINT_KEPT_BY=libvirt
     [ $# = 0 ] || call cleanup "$@"
     rm -f "$note"
 "#;
 
 /// A supervisor has one guest.
 static OWN_KEEPER: Mutex<Option<Keeper>> = Mutex::new(None);
+static LEAVES_DISKS: AtomicBool = AtomicBool::new(false);
 
 struct Keeper {
     socket: BufReader<UnixStream>,
@@ -90,6 +95,8 @@ struct Call {
     /// As JSON, and empty unless the hook plugs in a card.
     #[serde(default)]
     labels: String,
+    #[serde(default)]
+    is_libvirts: bool,
 }
 
 impl Call {
@@ -111,6 +118,16 @@ pub(crate) fn lifeline() -> Option<RawFd> {
 pub(crate) fn release() {
     activation::call_off();
     OWN_KEEPER.lock().take();
+}
+
+/// While libvirt may run the VM on this host, the last cleanup names no disk.
+pub(crate) fn leave_disks_to_libvirt(leaves: bool) {
+    if LEAVES_DISKS.swap(leaves, SeqCst) != leaves
+        && let Some(keeper) = &mut *OWN_KEEPER.lock()
+    {
+        // It fails only if the keeper has been killed, and its note is then up to date.
+        let _ = keeper.owed.clone().map(|call| keeper.owe(call));
+    }
 }
 
 /// After a change, whether it was made or not. Cleans up after the disks that `vm` does not have.
@@ -138,7 +155,7 @@ impl Hook {
             format!("the host's --vm-hook {program} {cause}; its output is in {log}")
         };
         let (hook, labels) = (self.clone(), String::new());
-        let mut call = Call { hook, taps: taps.into(), vm: vm.clone(), labels };
+        let mut call = Call { hook, taps: taps.into(), vm: vm.clone(), labels, is_libvirts: false };
         if call.plugs_cards() {
             let unread =
                 |cause| format!("cannot read the VM's labels for the host's hook: {cause}");
@@ -202,8 +219,8 @@ impl Keeper {
         let Some(owed) = self.owed.clone() else { return Ok(()) };
         let (disks, kept) = (beyond(&owed.vm, vm), Call { vm: vm.clone(), ..owed });
         if !disks.is_empty() {
-            let (hook, vm) = (kept.hook.clone(), Vm { disks, ..Vm::default() });
-            let dropped = Call { hook, taps: Vec::new(), vm, labels: kept.labels.clone() };
+            let vm = Vm { disks, ..Vm::default() };
+            let dropped = Call { taps: Vec::new(), vm, ..kept.clone() };
             self.turns.give_up(&dropped.vm, false)?;
             self.order("cleanup", &dropped)?;
             self.turns.give_up(&dropped.vm, true)?;
@@ -213,15 +230,18 @@ impl Keeper {
         self.owe(kept)
     }
 
-    fn owe(&mut self, call: Call) -> io::Result<()> {
+    fn owe(&mut self, mut call: Call) -> io::Result<()> {
         self.owed = Some(call.clone());
+        if LEAVES_DISKS.load(SeqCst) {
+            (call.vm.disks, call.vm.nvram, call.is_libvirts) = (Vec::new(), None, true);
+        }
         let note = Note { guest: self.guest.clone(), call: call.clone() };
         // Without it, only a keeper that is killed goes unnoticed.
         let _ = self.note.as_deref().map(|path| note.write(path));
-        self.send("owe", &call)
+        self.send(if call.is_libvirts { "leave" } else { "owe" }, &call)
     }
 
-    fn send(&mut self, verb: &str, Call { hook, taps, vm, labels }: &Call) -> io::Result<()> {
+    fn send(&mut self, verb: &str, Call { hook, taps, vm, labels, .. }: &Call) -> io::Result<()> {
         let (program, log, taps) = (hook.program.display(), hook.log.display(), taps.join(" "));
         self.unanswered += 1;
         let vm = vm.describe();

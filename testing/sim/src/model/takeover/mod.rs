@@ -11,7 +11,7 @@ use self::world::World;
 
 #[derive(Clone, Debug, Default, PartialEq, Hash, clap::Args)]
 pub struct Bounds {
-    /// Deaths of the daemon, libvirtd, either QEMU or the host, failed streams and deadlines.
+    /// Deaths of the daemon, libvirtd, either QEMU or the host, failed streams, refused images and deadlines.
     #[arg(long, default_value_t = 3)]
     pub faults: u8,
     /// Uses of `virsh resume`, `suspend` and `start`, autostarts, and boots by Stillpoint.
@@ -40,6 +40,8 @@ pub enum Action {
     /// Even after its last byte.
     StreamFails,
     Deadline,
+    /// Their QEMU can no longer take its images, or can again.
+    ImagesChange,
     DaemonDies,
     LibvirtDies,
     TheirsDies,
@@ -58,8 +60,16 @@ use Action::*;
 
 /// What happens by itself.
 const PROGRESS: [Action; 6] = [LibvirtStarts, Hear, StreamEnds, StreamCompletes, Load, Look];
-const FAULTS: [Action; 7] =
-    [StreamFails, Deadline, DaemonDies, LibvirtDies, TheirsDies, OursDies, HostReboots];
+const FAULTS: [Action; 8] = [
+    StreamFails,
+    Deadline,
+    ImagesChange,
+    DaemonDies,
+    LibvirtDies,
+    TheirsDies,
+    OursDies,
+    HostReboots,
+];
 const COMMANDS: [Action; 5] = [VirshResume, VirshSuspend, VirshStart, Autostart, StillpointBoots];
 
 impl Model for Bounds {
@@ -94,7 +104,7 @@ impl Model for Bounds {
             ("P9: the last whole copy is never ended", |_, it| !it.facts.ended_the_last_copy),
             ("P9: it ends with one owner, whole and in its run state", |_, it| heals(it)),
         ];
-        let cases: [(_, _, Check); 6] = [
+        let cases: [(_, _, Check); 7] = [
             (0, "an import succeeds", |_, it| has_ended(it, Direction::Import, Ours::Owner)),
             (0, "an export succeeds", |_, it| has_ended(it, Direction::Export, Ours::Gone)),
             (
@@ -105,6 +115,9 @@ impl Model for Bounds {
             (1, "an import ends in doubt", |_, it| has_ended(it, Direction::Import, Ours::Doubted)),
             (1, "an export is undone after its seal", |_, it| {
                 it.direction == Direction::Export && matches!(it.due, Some(Step::StartOurs { .. }))
+            }),
+            (1, "an export is undone since their QEMU refuses", |_, it| {
+                it.facts.was_refused && has_ended(it, Direction::Export, Ours::Owner)
             }),
             (2, "an export ends in doubt", |_, it| has_ended(it, Direction::Export, Ours::Doubted)),
         ];
@@ -133,11 +146,12 @@ fn heals(start: &World) -> bool {
     // The step that was due may have been chosen before the other copy died.
     let is_kept = world.has_whole_copy() || !start.has_whole_copy() || start.facts.died_since_look;
     let is_in_its_state = match (world.ours, world.state) {
-        (Ours::Doubted, _) => world.facts.theirs_died,
+        (Ours::Doubted, _) => world.facts.theirs_died || world.facts.was_refused,
         (Ours::Gone, State::Off) => true,
         (Ours::Owner, _) => world.should_run.is_none_or(|runs| runs == world.ours_runs),
         (_, State::Running) => world.should_run != Some(false),
         (_, State::Paused) => world.should_run != Some(true),
+        (_, State::Unlocked | State::Stopped) => world.facts.was_refused,
         _ => false,
     };
     world.record.is_none() && has_one_owner && is_kept && is_in_its_state

@@ -30,6 +30,12 @@ pub enum Planted {
     KillsALoadingQemu,
     /// An export defines the domain first.
     DefinesFirst,
+    /// A paused domain is left as a stream has left it.
+    NeverLocks,
+    /// Their QEMU is asked until it obeys.
+    NeverGivesUp,
+    /// An export kills their QEMU on its refusal alone.
+    KillsOnARefusal,
 }
 
 impl Planted {
@@ -68,6 +74,12 @@ impl Planted {
                 Step::KillTheirs
             }
             (DefinesFirst, Step::LaunchTheirs) if !is_defined => Step::Define,
+            (NeverLocks, Step::LockTheirs) => {
+                let domain = view.domain.map(|it| Domain { state: State::Paused, ..it });
+                next(&View { domain, ..*view })
+            }
+            (NeverGivesUp, _) => next(&View { is_refused: false, ..*view }),
+            (KillsOnARefusal, Step::Freeze { .. }) if !is_import => Step::KillTheirs,
             (_, step) => step,
         }
     }

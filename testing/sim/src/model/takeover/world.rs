@@ -24,6 +24,7 @@ pub struct Facts {
     /// No order of steps can help if one copy dies while the other is being ended.
     pub died_since_look: bool,
     pub theirs_died: bool,
+    pub was_refused: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]
@@ -34,6 +35,7 @@ pub struct World {
     watch: Watch,
     /// What the watch will become once libvirt's events have arrived.
     unheard: Option<Watch>,
+    is_refused: bool,
     pub due: Option<Step>,
 
     pub ours: Ours,
@@ -53,6 +55,8 @@ pub struct World {
     is_another: bool,
     /// It was resumed while it was loading.
     runs_once_loaded: bool,
+    /// Their QEMU cannot take its images.
+    refuses: bool,
     their_content: Content,
 
     /// What its users last asked for. None if they have raced with our own resume.
@@ -72,6 +76,7 @@ impl World {
             is_listed: !is_import,
             watch: Watch::Begun,
             unheard: None,
+            is_refused: false,
             due: None,
             ours: if is_import { Ours::Gone } else { Ours::Owner },
             ours_runs: runs && !is_import,
@@ -89,6 +94,7 @@ impl World {
             is_frozen: false,
             is_another: false,
             runs_once_loaded: false,
+            refuses: false,
             their_content: content(is_import),
             should_run: Some(runs),
             facts: Facts::default(),
@@ -107,7 +113,7 @@ impl World {
     }
 
     fn view(&self) -> Option<View> {
-        let Self { watch, ours, is_listed, is_defined, state, stream, .. } = *self;
+        let Self { watch, ours, is_listed, is_refused, is_defined, state, stream, .. } = *self;
         let theirs = match state {
             _ if self.is_another => Theirs::Gone,
             State::Off => Theirs::Gone,
@@ -115,7 +121,7 @@ impl World {
             _ => Theirs::Alive,
         };
         let domain = self.answers().then_some(Domain { is_defined, state, stream });
-        Some(View { record: self.record?, watch, ours, theirs, domain, is_listed })
+        Some(View { record: self.record?, watch, ours, theirs, domain, is_listed, is_refused })
     }
 
     /// None if it cannot happen now.
@@ -131,7 +137,10 @@ impl World {
             Do(step) => {
                 let had_whole_copy = self.has_whole_copy();
                 if self.perform(step).is_some() {
-                    self.watch = self.watch.after(step);
+                    (self.watch, self.is_refused) =
+                        (self.watch.after(step), self.is_refused && step != Step::EndOurs);
+                } else if matches!(step, Step::ResumeTheirs | Step::LockTheirs) && self.refuses {
+                    (self.is_refused, self.facts.was_refused) = (true, true);
                 }
                 let is_excused = std::mem::take(&mut self.facts.died_since_look);
                 self.facts.ended_the_last_copy |=
@@ -142,9 +151,10 @@ impl World {
             StreamEnds if streams && !self.has_ended_stream => {
                 self.has_ended_stream = true;
                 self.in_socket = (self.ours == Ours::Receiving).then_some(Content::Unmended);
-                if self.state == State::Running {
-                    self.state = State::Stopped;
-                }
+                self.state = match self.state {
+                    State::Running => State::Stopped,
+                    _ => State::Unlocked,
+                };
             }
             StreamCompletes if streams && self.has_ended_stream => self.stream = Stream::Completed,
             StreamFails if streams => self.fail_stream(),
@@ -152,6 +162,7 @@ impl World {
             LibvirtStarts if !self.is_libvirt_up => self.is_libvirt_up = true,
 
             Deadline if self.watch != Watch::Resumed => self.watch = Watch::Lost,
+            ImagesChange => self.refuses = !self.refuses,
             DaemonDies => self.forget_memory(),
             LibvirtDies if self.is_libvirt_up => {
                 (self.is_libvirt_up, self.unheard) = (false, Some(Watch::Lost));
@@ -178,10 +189,7 @@ impl World {
             }
             VirshSuspend if self.answers() && self.state == State::Running => {
                 self.state = State::Paused;
-                let may_be_repeated = self.direction == Direction::Export
-                    && self.record.is_some_and(|record| !record.is_committed);
-                let races = may_be_repeated || self.due == Some(Step::ResumeTheirs);
-                self.should_run = (!races).then_some(false);
+                self.should_run = (self.due != Some(Step::ResumeTheirs)).then_some(false);
             }
             VirshStart | Autostart
                 if self.is_defined
@@ -244,6 +252,9 @@ impl World {
             Freeze { .. } | Thaw if has_theirs => self.is_frozen = step != Thaw,
             Confirm { .. } => self.watch = self.unheard.take().unwrap_or(self.watch),
             ResumeTheirs if self.answers() => self.resume_theirs()?,
+            LockTheirs if self.answers() && self.state == State::Unlocked && !self.refuses => {
+                self.state = State::Paused;
+            }
             KillTheirs if has_theirs => self.end_theirs(),
             _ => return None,
         }
@@ -256,7 +267,8 @@ impl World {
             _ if self.stream == Stream::Active && self.has_ended_stream => return None,
             // Neither its state nor an event shows that.
             State::Incoming => self.runs_once_loaded = true,
-            State::Paused | State::Stopped => {
+            State::Unlocked | State::Stopped if self.refuses => return None,
+            State::Paused | State::Unlocked | State::Stopped => {
                 self.state = State::Running;
                 self.unheard.get_or_insert(Watch::Resumed);
             }
@@ -268,9 +280,11 @@ impl World {
     /// No event of libvirt's is relied on to tell of this resume.
     fn fail_stream(&mut self) {
         self.stream = Stream::Idle;
-        if self.state == State::Stopped {
-            self.state = State::Running;
-        }
+        self.state = match self.state {
+            State::Stopped => State::Running,
+            State::Unlocked => State::Paused,
+            state => state,
+        };
     }
 
     /// A receiver whose sender has gone before the end exits.
@@ -282,9 +296,9 @@ impl World {
             (Ours::Receiving, _, None) if self.stream != Stream::Active => self.end_ours(),
             (_, State::Incoming, Some(content)) => {
                 self.their_content = content;
-                self.state = State::Paused;
+                self.state = State::Unlocked;
                 if self.runs_once_loaded {
-                    self.resume_theirs()?;
+                    self.resume_theirs();
                 }
             }
             (Ours::Gone, State::Incoming, None) => self.end_theirs(),
@@ -307,7 +321,7 @@ impl World {
 
     fn forget_memory(&mut self) {
         (self.watch, self.unheard, self.due) = (Watch::Lost, None, None);
-        self.facts.died_since_look = false;
+        (self.facts.died_since_look, self.is_refused) = (false, false);
     }
 
     /// A guest that runs outdates every other copy at once.

@@ -72,3 +72,37 @@ async fn a_rollout_empties_only_a_host_whose_domains_it_can_all_take() {
     lab.cli(&format!("{rollout} --accept-loss display -- true")).await.done();
     rig.assert_converted().await;
 }
+
+#[tokio::test]
+async fn a_drain_takes_no_domain_that_shares_a_local_image_or_an_address() {
+    let Some(rig) = Rig::start().await else { return };
+    let image = format!("{}/drivers.iso", rig.local_folder(A));
+    sh(&format!("truncate -s 1M {image}"));
+    let cd = format!(
+        "<disk device='cdrom'><source file='{image}'/><target dev='sda' bus='sata'/></disk>"
+    );
+    let card = "<interface type='bridge'><mac address='52:54:00:00:00:01'/><source bridge='br0'/>\
+        <model type='virtio'/></interface>";
+    for (shared, named) in [(&*cd, "drivers.iso"), (card, "52:54:00:00:00:01")] {
+        for name in ["one", "two"] {
+            rig.define(&format!(
+                "<domain type='qemu'><name>{name}</name><memory unit='MiB'>32</memory>
+                 <os><type machine='q35'>hvm</type></os><cpu><model>Nehalem</model></cpu>
+                 <devices><disk><source file='FOLDER/{name}'/><target dev='vda'/></disk>
+                 {shared}</devices></domain>"
+            ));
+            sh(&format!("truncate -s 1M {}/{name}; virsh start {name}", rig.folder));
+        }
+        let dry = rig.lab.cli(&format!("drain {A} --import --dry-run")).await;
+        assert!(dry.code != 0 && dry.stdout.contains(named), "{dry:?}");
+        rig.lab.cli(&format!("drain {A} --import")).await.assert_fails(3, named);
+        if shared == cd {
+            rig.lab
+                .cli(&format!("guest import --live one --host {A}"))
+                .await
+                .assert_fails(2, named);
+        }
+        assert_eq!(rig.guests().await, []);
+        sh("for name in one two; do virsh destroy $name; virsh undefine $name; done");
+    }
+}

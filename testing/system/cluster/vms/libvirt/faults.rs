@@ -169,7 +169,7 @@ impl Trial {
         let (is_lost, is_doubted) = match (strike, is_import) {
             (TheirQemu, true) => (!is_from("Freeze"), is_from("Freeze") && !is_from("Write")),
             (OurQemu, true) => (is_from("KillTheirs"), false),
-            (TheirQemu, false) => (is_from("EndOurs"), step == "Write"),
+            (TheirQemu, false) => (is_from("Write"), false),
             (OurQemu, false) => (!is_from("ResumeTheirs"), false),
             _ => (false, false),
         };
@@ -373,6 +373,95 @@ async fn a_host_that_died_in_an_export_defines_no_domain_for_a_vm_that_runs_else
         trial.await_one_owner().await
     };
     assert!(trial.unhindered(has_returned).await);
+}
+
+#[tokio::test]
+async fn memory_is_dropped_once_libvirt_has_written_its_disks() {
+    let Some(mut trial) = Trial::start().await else { return };
+    for (is_import, step) in [(false, "ResumeTheirs"), (true, "Freeze")] {
+        trial.prepare(is_import).await;
+        let command = trial.rig.lab.command(&Trial::command(is_import)).spawn().unwrap();
+        let held = trial.hold_at(step).await;
+        sh("virsh resume g");
+        let boots = trial.rig.await_work().await.boots;
+        trial.strike(TheirQemu).await;
+        drop(held);
+        let ran = trial.unhindered(finish(command)).await;
+        assert!(trial.unhindered(trial.await_one_owner()).await);
+        trial.rig.lab.assert_at("g", A, GuestState::Stopped).await;
+        ran.assert_fails(1, "is off");
+        trial.rig.lab.cli("guest start g").await.done();
+        trial.boots = Some(status_once(&trial.rig.lab, "g", |now| now.boots > boots).await.boots);
+    }
+}
+
+#[tokio::test]
+async fn an_export_is_undone_if_libvirts_qemu_cannot_take_the_disks() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(false).await;
+    let command = trial.rig.lab.command(&Trial::command(false)).spawn().unwrap();
+    let held = trial.hold_at("ResumeTheirs").await;
+    let mut writer = Command::new("qemu-io");
+    writer.args(["-f", "raw", &format!("{}/g.disk", trial.rig.folder)]);
+    let mut writer = writer.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    // Its prompt follows the lock.
+    std::io::Read::read_exact(writer.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    drop(held);
+    let held = trial.hold_at("KillTheirs").await;
+    writer.wait().unwrap();
+    drop(held);
+    trial.unhindered(finish(command)).await.assert_fails(1, "stays with Stillpoint");
+    assert_eq!(Some(trial.rig.await_work().await.boots), trial.boots);
+}
+
+#[tokio::test]
+async fn a_users_pause_outlasts_a_daemon_that_dies_in_a_handoff_and_keeps_its_locks() {
+    let Some(mut trial) = Trial::start().await else { return };
+    for (is_import, step) in [(false, "ResumeTheirs"), (true, "Confirm")] {
+        trial.prepare(is_import).await;
+        let command = trial.rig.lab.command(&Trial::command(is_import)).spawn().unwrap();
+        let held = trial.hold_at(step).await;
+        if !is_import {
+            sh("virsh resume g; virsh suspend g");
+        }
+        trial.strike(Daemon).await;
+        drop(held);
+        trial.unhindered(finish(command)).await;
+        assert!(!trial.unhindered(trial.await_one_owner()).await);
+        assert_eq!(state_of_domain(), "paused");
+        trial.rig.assert_image_is_locked();
+    }
+}
+
+#[tokio::test]
+async fn an_import_minds_what_others_do_to_the_definition() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(true).await;
+    let file = trial.rig.save(&sh("virsh dumpxml --inactive g"));
+    for (line, left) in [(&*format!("define {file}"), "g"), ("'destroy g; undefine g'", "")] {
+        let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+        let held = trial.hold_at("LaunchOurs").await;
+        sh(&format!("virsh {line}"));
+        drop(held);
+        assert_eq!(trial.unhindered(finish(command)).await.code, 1);
+        assert_eq!((&*domains(), trial.rig.guests().await), (left, vec![]));
+    }
+}
+
+#[tokio::test]
+async fn a_later_daemon_removes_the_barred_definition_of_an_imported_vm() {
+    let Some(mut trial) = Trial::start().await else { return };
+    trial.prepare(true).await;
+    let command = trial.rig.lab.command(&Trial::command(true)).spawn().unwrap();
+    let held = trial.hold_at("KillTheirs").await;
+    kill(|| processes("libvirtd", |_| true)).await;
+    drop(held);
+    trial.unhindered(finish(command)).await.done();
+    trial.strike(Daemon).await;
+    let pause = async || Ok(trial.rig.lab.api.pause("g", forever()).await?);
+    eventually("it takes commands", pause).await;
+    restart_libvirtd().await;
+    assert!(trial.await_one_owner().await);
 }
 
 macro_rules! at_every_step {

@@ -167,8 +167,13 @@ async fn disks_in_the_local_folder_move_with_the_vm_and_are_libvirts_again_after
     lab.cli("guest export --live g").await.done();
     assert_eq!(rig.await_work().await.boots, 1);
     assert_has(&sh("virsh domblklist g"), &[&format!("{second}/g/disk")]);
-    let acl = sh(&format!("getfacl --all-effective {second}/g/disk"));
-    assert!(acl.lines().any(|it| it.contains(":4242:") && it.ends_with("effective:rw-")), "{acl}");
+    for file in ["g/disk", "_base", "_base/os"] {
+        let acl = sh(&format!("getfacl --all-effective {second}/{file}"));
+        assert!(
+            acl.lines().any(|it| it.starts_with("user:4242:") && it.contains("effective:rw")),
+            "{acl}"
+        );
+    }
     eventually("no host lists a disk", async || {
         anyhow::ensure!(lab.api.disks(Filter::default()).await?.disks.is_empty());
         Ok(())
@@ -218,4 +223,60 @@ async fn no_domain_gets_a_vm_a_file_or_an_option_that_the_host_does_not_allow() 
     assert!(reach.contains("g.disk") && !reach.contains("/run/private"), "{reach}");
     rig.lab.cli("guest reboot g").await.done();
     status_once(&rig.lab, "g", |now| now.boots == 2).await;
+}
+
+pub fn with_raw_disk(file: &str) -> String {
+    let disk = format!("<disk type='file'><source file='{file}'/><target dev='vdb'/></disk>");
+    PLAIN.replace("</devices>", &(disk + "</devices>"))
+}
+
+impl Rig {
+    pub fn local_folder(&self, host: &str) -> String {
+        let argv = self.lab.node(host).unwrap().argv;
+        argv.into_iter().skip_while(|it| it != "--local-folder").nth(1).unwrap()
+    }
+
+    pub fn assert_image_is_locked(&self) {
+        let said = sh(&format!("! qemu-io -f raw -c flush {}/g.disk 2>&1", self.folder));
+        assert!(said.contains("lock"), "{said}");
+    }
+}
+
+#[tokio::test]
+async fn an_export_refuses_a_replaced_image_and_leaves_a_paused_domain_its_locks() {
+    let Some(rig) = Rig::start().await else { return };
+    let (lab, data) = (&rig.lab, format!("{}/data", rig.folder));
+    sh(&format!("truncate -s 1M {data}"));
+    rig.boot(&with_raw_disk(&data)).await;
+    sh("virsh suspend g");
+    rig.import("").await.done();
+    sh(&format!("mv {data} {data}.first; truncate -s 1M {data}"));
+    for export in ["guest export --live g --dry-run", "guest export --live g"] {
+        lab.cli(export).await.assert_fails(2, "another file open under that name");
+    }
+    sh(&format!("mv {data}.first {data}"));
+    lab.cli("guest export --live g").await.done();
+    assert_eq!(state_of_domain(), "paused");
+    rig.assert_image_is_locked();
+}
+
+#[tokio::test]
+async fn a_disk_that_ends_within_a_page_stops_no_vm() {
+    let Some(rig) = Rig::start().await else { return };
+    let (local, shared) = (format!("{}/odd", rig.local_folder(A)), format!("{}/odd", rig.folder));
+    sh(&format!("truncate -s 1GB {local} {shared}"));
+    rig.boot(&with_raw_disk(&shared)).await;
+    // Whether direct I/O can serve it depends on the file system.
+    let (dry, real) = (rig.import("--dry-run").await, rig.import("").await);
+    assert_eq!(dry.code == 0, real.code == 0, "{dry:?} {real:?}");
+    assert_eq!(rig.await_work().await.boots, 1);
+    match real.code {
+        0 => rig.lab.api.delete_guest("g").await.unwrap(),
+        _ => drop(sh("virsh destroy g; virsh undefine g")),
+    }
+
+    rig.boot(&with_raw_disk(&local)).await;
+    rig.import("").await.done();
+    rig.lab.cli("guest export --live g").await.done();
+    assert_eq!(rig.await_work().await.boots, 2);
 }

@@ -120,6 +120,14 @@ impl VmFiles for Bare {
         Ok(())
     }
 
+    async fn check_those_for_domain(
+        &self,
+        _: Vm,
+        _: u32,
+    ) -> io::Result<std::collections::BTreeMap<String, u64>> {
+        Ok(Default::default())
+    }
+
     async fn identify_images(&self, _: Vec<String>) -> io::Result<Vec<Vec<String>>> {
         Ok(Vec::new())
     }
