@@ -53,7 +53,7 @@ struct Disk<'a> {
     past: String,
     /// Where it had data, at some time after the backup's own bitmap began.
     data: Blocks,
-    /// The filter's node. A read-only disk needs none.
+    /// The filter's node. A disk that the guest cannot write needs none.
     filter: Option<String>,
 }
 
@@ -64,6 +64,12 @@ fn size_of(qemu: &Errands, drive: &Drive) -> io::Result<u64> {
     let bytes = node.and_then(|it| it["image"]["virtual-size"].as_u64());
     let bytes = bytes.filter(|it| (1..=MAX_DISK_BYTES).contains(it));
     bytes.ok_or_else(|| Error::other("it is empty, or larger than 64TiB"))
+}
+
+/// A guest can eject a disk, or its controller.
+fn is_plugged_in(qemu: &Errands, drive: &Drive) -> io::Result<bool> {
+    let asked = json!({"path": attachment(drive, "")["path"], "property": "drive"});
+    qemu.run(move |qmp| Ok(qmp.ask("qom-get", asked)?.is_ok()))
 }
 
 /// Gives the guest's device another node.
@@ -101,7 +107,7 @@ impl<'a> Still<'a> {
         let listing = self.exports.dial((&live, bytes), Some("base:allocation"));
         let data = listing?.list(|flags| flags & READS_AS_ZERO == 0)?;
         let mut filter = None;
-        if !drive.disk.read_only {
+        if !drive.disk.read_only && is_plugged_in(self.qemu, drive)? {
             filter =
                 Some(self.add_filter(drive, self.scratch.add(drive, bytes, policy)?, bytes)?);
         }

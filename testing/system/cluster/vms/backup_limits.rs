@@ -163,3 +163,29 @@ async fn the_extra_stop_for_a_huge_disk_ends_by_itself_and_undoes_no_pause() {
     take(&lab, dir.path()).await;
     assert!(!lab.pause("g").await.was_executing);
 }
+
+#[tokio::test]
+async fn a_vm_whose_guest_has_ejected_a_disk_has_backups() {
+    use crate::vm_files::{idle_image, path, publish, vm};
+    // Selects bus 0, ejects its slot 3, prints `E`, and halts.
+    const EJECTOR: &[u8] = b"\xba\x10\xae\x66\x31\xc0\x66\xef\xba\x08\xae\xb0\x08\x66\xef\
+        \xb0E\xba\xf8\x03\xee\xf4\xeb\xfd";
+    let Some(lab) = crate::vm_copies::lab_for("an ejected disk", |_| {}).await else { return };
+    let (own, data, log) =
+        (publish(&lab, "own", EJECTOR), idle_image(&lab, "data"), path(&lab, "log"));
+    let parts = serde_json::json!({
+        "machine_type": "pc-i440fx-10.0", "disks": [{"path": own}, {"path": data}],
+        "serial_log": log, "hardware": {"board": "stock", "devices": [{"model": "serial"}]},
+    });
+    lab.create(vm("g", "16MiB", parts)).await;
+    eventually("it has ejected it", async || {
+        anyhow::ensure!(std::fs::read_to_string(&log)?.ends_with('E'));
+        Ok(())
+    })
+    .await;
+    let folder = scratch();
+    for _ in ["full", "incremental"] {
+        super::backups::take(&lab, folder.path()).await;
+    }
+    lab.cli(&format!("backup verify {}", folder.path().display())).await.done();
+}
