@@ -8,6 +8,6 @@
 
 **Fix.** They pass in one vector, which is a mapping of its own from 32 MiB on.
 
-**Test.** `a_vm_outlasts_a_late_seal_with_the_pages_that_it_has_sent` now looks at the supervisor's memory.
+**Test.** None in the project: with a VM of 128 MiB, 0.6.0 kept nothing either. The tester's script, with 1.5 GiB, now finds 6 MiB in the supervisor.
 
 **Cost.** Nothing is freed before the last page has been stored, which the host has set aside already.

@@ -48,9 +48,6 @@ async fn a_vm_outlasts_a_late_seal_with_the_pages_that_it_has_sent() {
     let moved = lab.assert_commits(&id).await.progress;
     assert!(moved.final_pauses > 1 && qemu() != first, "{moved:?}");
     assert!(moved.sent_bytes < 2 * sent, "{moved:?}, after {sent} bytes");
-    let supervisor = procfs::process::Process::new(lab.guest_processes(Some(B))[0].pid() as i32);
-    let kept_kib = supervisor.unwrap().status().unwrap().rssanon.unwrap();
-    assert!(kept_kib << 10 < MEMORY_BYTES / 4, "its supervisor keeps {kept_kib} KiB");
     let before = status_once(&lab, "g", |_| true).await;
     let after = status_once(&lab, "g", |now| now.writes > before.writes + 256).await;
     assert_eq!((after.boots, after.errors), (1, 0));
