@@ -224,7 +224,7 @@ fn steps_with_a_hang_after(answers: usize, ask: fn(&mut Runner)) -> Duration {
             while asked_at.lock().is_none_or(|at| at.elapsed() < HANGS_AFTER * 5 / 4) {
                 std::thread::sleep(Duration::from_millis(10));
             }
-            theirs.write_all(&answer.repeat(3)).unwrap();
+            theirs.write_all(&answer.repeat(4)).unwrap();
         });
         ask(&mut runner);
         runner.odometer.stop();
