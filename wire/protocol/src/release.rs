@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use stillpoint_api::{DiskBus, Vm};
 
 use crate::HostFacts;
 
@@ -15,6 +16,10 @@ impl Release {
     pub const OLDEST: Self = Self(0, 6, 0);
     /// What this node tells others.
     pub const CURRENT: Self = Self(0, 7, 0);
+    /// What to tell of a VM for which [`Self::lacks_guards_for`] holds.
+    pub const WITHOUT_GUARDS: &str = "a pause, backup or move can hang it or lose writes while it \
+        trims a disk, reads a CD or uses an io_thread. Move it while its disks are idle, or shut it \
+        down and move it then. It is safe once it has moved";
 
     /// Of a guest's process, by the build in its status, such as `0.6.0+1f2e3d4c`. What cannot be
     /// read counts as zero.
@@ -22,6 +27,13 @@ impl Release {
         let mut numbers = build.unwrap_or_default().split(['.', '+', '-']);
         let mut next = || numbers.next().and_then(|it| it.parse().ok()).unwrap_or(0);
         Self(next(), next(), next())
+    }
+
+    /// Whether this release's supervisor can harm that VM by stopping it.
+    pub fn lacks_guards_for(self, vm: &Vm) -> bool {
+        let mut devices = vm.disks.iter().flat_map(|disk| &disk.device);
+        matches!(self, Self(0, 6, _))
+            && devices.any(|it| it.bus != DiskBus::Virtio || it.io_thread.is_some())
     }
 }
 

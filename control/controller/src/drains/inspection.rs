@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
-use stillpoint_api::{Blocker, Vm};
+use stillpoint_api::{Blocker, Guest, GuestState, Vm};
 use stillpoint_handoff::GuestId;
 use stillpoint_planning::Breach;
-use stillpoint_protocol::{Inspection, LocalDisks, Peer};
+use stillpoint_protocol::{Inspection, LocalDisks, Peer, Release};
 use stillpoint_state::drains::record::DrainRecord;
 use stillpoint_state::placement::Demand;
 use stillpoint_state::view::{HostEntry, View};
@@ -65,8 +65,13 @@ impl Controller {
         let questions = questions(&self.store.view(), moves);
         let long_pauses = long_pauses(&self.store.view(), &questions);
         let (mut refused, mut unasked) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-        let (answers, of_sources) =
-            tokio::join!(biased; self.ask_destinations(questions), self.ask_sources(order));
+        let moving = Vec::from_iter(questions.iter().map(|(id, _)| *id));
+        let (answers, of_sources, unguarded) = tokio::join!(
+            biased;
+            self.ask_destinations(questions),
+            self.ask_sources(order),
+            self.find_unguarded(moving),
+        );
         for ((id, host), answer) in answers {
             match answer {
                 Inspection::Unfit(cause) => _ = refused.insert(id, (host, cause)),
@@ -84,6 +89,7 @@ impl Controller {
         findings.doubts.extend(of_sources.doubts);
         findings.domains = of_sources.domains;
         findings.doubts.extend(long_pauses);
+        findings.doubts.splice(..0, unguarded);
         if findings.doubts.len() > MOST_DOUBTS {
             let more = findings.doubts.split_off(MOST_DOUBTS).len();
             findings.doubts.push(format!("there are {more} more doubts about VMs"));
@@ -135,6 +141,45 @@ impl Controller {
         let doubt = || format!("{unasked} of the hosts have not said whether they run other QEMUs");
         findings.doubts.extend((unasked > 0).then(doubt));
         findings
+    }
+
+    /// Names the VMs that a supervisor of 0.6.0 still runs, and could harm. Only their hosts know.
+    async fn find_unguarded(&self, moving: Vec<GuestId>) -> Option<String> {
+        let at_risk = {
+            let view = self.store.view();
+            let at_risk = |id| {
+                let guest = view.guests.get(&id)?;
+                Vm::shown(&guest.facts.machine)
+                    .filter(|vm| Release::OLDEST.lacks_guards_for(vm))?;
+                Some((id, view.hosts.get(&guest.host).filter(|it| it.is_up())?.peer()?))
+            };
+            Vec::from_iter(moving.into_iter().filter_map(at_risk))
+        };
+        let ask = |(id, peer): (GuestId, Peer)| async move {
+            self.host_client(&peer, CALL_BUDGET).show(id).await.ok()
+        };
+        let count = at_risk.len();
+        let calls = stream::iter(at_risk).take(MOST_CALLS).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        let shown: Vec<_> = calls.take_until(sleep(ROUND)).collect().await;
+        let is_unguarded = |guest: &&Guest| {
+            guest.state != GuestState::Stopped
+                && guest
+                    .vm
+                    .iter()
+                    .any(|vm| Release::of_build(guest.build.as_deref()).lacks_guards_for(vm))
+        };
+        let names = shown.iter().flatten().filter(is_unguarded).map(|guest| &*guest.name);
+        let names = Vec::from_iter(BTreeSet::from_iter(names));
+        let named = names[..names.len().min(MOST_DOUBTS)].join(", ");
+        let others =
+            count - shown.iter().flatten().count() + names.len().saturating_sub(MOST_DOUBTS);
+        let others =
+            if others > 0 { format!(", and perhaps {others} more") } else { String::new() };
+        let doubt = format!(
+            "release 0.6.0 still runs {named}{others}. For each, {}",
+            Release::WITHOUT_GUARDS
+        );
+        (!names.is_empty()).then_some(doubt)
     }
 
     /// As the real run would.

@@ -249,6 +249,24 @@ impl<R: LoggedRam> PageTracker<R> {
         Ok(LastPages { pages: named.pages().collect(), is_compared, missed })
     }
 
+    /// Whether a page has changed since its last read. None until the last pages have all been read.
+    ///
+    /// The last scan protects nothing, so the log cannot tell of a second write to one of them.
+    pub fn look_again(&self) -> Result<Option<bool>> {
+        let _waits = lock(&self.waits);
+        let is_unread = |book: &Book| !book.owed.is_empty() || !book.reading.is_empty();
+        if is_unread(&lock(&self.book)) {
+            return Ok(None);
+        }
+        let (logged, has_changed) = (Vec::from_iter(self.scan(false)?.pages()), false.into());
+        let parts = Vec::from_iter(logged.chunks(COMPARED_PAGES as usize));
+        self.ram.spread(parts.len(), &|part| {
+            AtomicBool::fetch_or(&has_changed, !self.differing(parts[part])?.is_empty(), Relaxed);
+            Ok(())
+        })?;
+        Ok(Some(has_changed.into_inner()))
+    }
+
     /// See [`Lane::read`](crate::Lane::read).
     pub fn read(&self, pages: &[PageNumber], buffer: &mut [u8]) -> Result<Vec<bool>> {
         if let Some(page) = pages.iter().find(|page| **page >= self.ram.pages()) {

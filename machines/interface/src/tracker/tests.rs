@@ -218,3 +218,23 @@ fn memory_that_cannot_be_read_never_passes_for_equal() {
     assert!(copy.0.check().is_err() && copy.0.audit().is_err());
     assert!(copy.0.take_last_dirty(Reading::All).is_err());
 }
+
+#[test]
+fn a_second_look_finds_what_a_device_has_done_after_the_last_pages_were_read() {
+    type Act = fn(&mut Kernel);
+    let acts: [(Act, bool); 4] = [
+        (|_| {}, false),
+        (|kernel| kernel.write(3, 2), true),
+        (|kernel| kernel.write(PAGES - 1, 2), true),
+        (|kernel| kernel.discard(4), true),
+    ];
+    for (act, has_changed) in acts {
+        let copy = Copy::of(|_| {});
+        copy.kernel().write(3, 1);
+        let last = copy.0.take_last_dirty(Reading::Logged).unwrap().pages;
+        assert_eq!(copy.0.look_again().unwrap(), None);
+        copy.send(last);
+        act(&mut copy.kernel());
+        assert_eq!(copy.0.look_again().unwrap(), Some(has_changed));
+    }
+}

@@ -5,6 +5,9 @@ use stillpoint_handoff::disks::Debt;
 use super::backlog::Backlog;
 use crate::files::blocks::Blocks;
 
+/// With this, the places of a terabyte take half a megabyte at most.
+pub const COARSENESS: u64 = 64;
+
 /// What outlives an attempt, so that the next sends only what has changed.
 #[derive(Default)]
 pub struct Accounts {
@@ -21,6 +24,8 @@ pub struct Account {
     pub backlog: Backlog,
     /// Sent after the flush that was last asked for.
     pub since_flush: Blocks,
+    /// Every place that any attempt has sent, coarsely: its offsets are divided by [`COARSENESS`].
+    pub ever_sent: Blocks,
     /// Empty once its QEMU has ended.
     pub bitmap: String,
     /// Of the image and its bases, when its first bitmap began, unless the guest had run by then.

@@ -10,9 +10,10 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde_json::{Value, json};
 use stillpoint_api::DiskBus;
+use stillpoint_runstate::Admission;
 use stillpoint_supervisor::clock::nanos;
 
 use super::Signals;
@@ -30,6 +31,11 @@ const GUARDS_WITHIN: Duration = Duration::from_secs(3);
 const STUCK_AFTER: Duration = Duration::from_millis(250);
 /// Where nothing can be parked: for how long no ATA drive must have had a command that can hang.
 const CALM: Duration = Duration::from_millis(20);
+/// A stop lets the guest run on for so long, to find it where it can be saved.
+const CD_COMMANDS_END_WITHIN: Duration = Duration::from_millis(100);
+
+pub const IN_CD_COMMAND: &str = "the guest is amid a command for its IDE CD, which QEMU cannot \
+    save; let it run, and try again";
 
 /// Says when to wait for the disks no longer.
 pub type GivesUp<'a> = &'a dyn Fn() -> bool;
@@ -51,11 +57,16 @@ pub struct Brake {
     pub qemu: Option<u32>,
     vcpus: Option<Vcpus>,
     /// A command on one of its buses can take several steps.
-    has_steps: bool,
+    pub has_steps: bool,
     /// The ATA drives, each with QEMU's count of the steps that can hang a drain.
     ata: Vec<(String, &'static str)>,
+    /// The channel and the unit of each.
+    ide_cds: Vec<(u8, u8)>,
     /// Set while QEMU may limit the guest's writes. A step that it holds back wakes no thread.
     pub has_limit: AtomicBool,
+    /// Set while local disks are copied, so that a stop leaves what [`Self::has_stayed_still`] needs.
+    pub is_watched: AtomicBool,
+    counted: Mutex<Option<u64>>,
     /// A stop takes it, so that the readers of QEMU's exports ask for nothing more meanwhile.
     pub turn: Arc<RwLock<()>>,
 }
@@ -64,12 +75,16 @@ impl Brake {
     pub fn new(signals: Arc<Signals>, qemu: u32, vcpus: Option<Vcpus>, drives: &[Drive]) -> Self {
         let devices = drives.iter().filter_map(|it| it.device.clone().zip(it.disk.device.as_ref()));
         let has_steps = devices.clone().any(|(_, device)| device.bus != DiskBus::Virtio);
+        let ide_cds = (devices.clone().filter(|(_, it)| it.bus == DiskBus::Ide && it.cdrom))
+            .map(|(_, it)| it.unit.map_or((0, 0), |it| (it.target, it.unit)))
+            .collect();
         let ata = devices
             .filter(|(_, device)| matches!(device.bus, DiskBus::Ide | DiskBus::Sata))
             .map(|(id, it)| (id, if it.cdrom { "rd_operations" } else { "unmap_operations" }))
             .collect();
-        let (qemu, (has_limit, turn)) = (drives.first().map(|_| qemu), Default::default());
-        Self { signals, qemu, vcpus, has_steps, ata, has_limit, turn }
+        let qemu = drives.first().map(|_| qemu);
+        let (has_limit, is_watched, counted, turn) = Default::default();
+        Self { signals, qemu, vcpus, has_steps, ata, ide_cds, has_limit, is_watched, counted, turn }
     }
 
     pub fn without_disks(signals: Arc<Signals>) -> Self {
@@ -79,26 +94,71 @@ impl Brake {
     /// Stops the guest, and returns once its disks have ended all commands and are flushed.
     pub fn stop(&self, qmp: &mut Qmp, gives_up: GivesUp) -> io::Result<Stop> {
         let _turn = self.turn.write();
-        if !self.prepare_drain(qmp, gives_up)? {
+        if !self.prepare_stop(qmp, gives_up)? {
             return Ok(Stop::Unsent);
         }
         qmp.call("stop", json!({}))?;
         qmp.release();
         // Each further pass follows a step that a limit had held back, and a drain has let through.
-        let mut counted = None;
+        let (counted, has_limit) = (&mut *self.counted.lock(), self.has_limit.load(SeqCst));
+        *counted = None;
         while self.await_dry(gives_up) {
-            let count = self.has_limit.load(SeqCst).then(|| count_requests(qmp)).transpose()?;
-            if !self.has_steps || count.is_some() && count == counted {
+            if !self.has_steps {
+                return Ok(Stop::Still);
+            }
+            let counts = has_limit || self.is_watched.load(SeqCst);
+            let count = counts.then(|| count_requests(qmp)).transpose()?;
+            if has_limit && count == *counted {
                 return Ok(Stop::Still);
             }
             // It flushes what the last steps wrote.
             qmp.call("stop", json!({}))?;
-            if count.is_none() {
+            *counted = count;
+            if !has_limit {
                 return Ok(Stop::Still);
             }
-            counted = count;
         }
         Ok(Stop::Busy)
+    }
+
+    /// False if a disk has made a step since the last stop or call. A bitmap misses a second write.
+    pub fn has_stayed_still(&self, qmp: &mut Qmp) -> io::Result<bool> {
+        let (Some(counted), began) = (*self.counted.lock(), Instant::now()) else {
+            return Ok(true);
+        };
+        let is_late = || {
+            began.elapsed() > GUARDS_WITHIN || self.signals.wish.lock().admission == Admission::Open
+        };
+        let (is_dry, count) = (self.await_dry(&is_late), count_requests(qmp)?);
+        *self.counted.lock() = Some(count);
+        Ok(is_dry && count == counted)
+    }
+
+    pub fn has_ide_cd(&self) -> bool {
+        !self.ide_cds.is_empty()
+    }
+
+    /// Whether one waits for the stopped guest to write a packet, or to fetch data without DMA. QEMU's
+    /// stream lacks what such a command was to read, and how.
+    pub fn is_in_cd_command(&self, qmp: &mut Qmp) -> io::Result<bool> {
+        const WANTS_DATA: u8 = 0x08;
+        // Reading these two changes nothing.
+        const STATUS_PORTS: [u16; 2] = [0x3f6, 0x376];
+        const UNIT_PORTS: [u16; 2] = [0x1f6, 0x176];
+        let mut read = |ports: [u16; 2], channel: u8| {
+            let line = format!("i /b {:#x}", ports[usize::from(channel != 0)]);
+            let answer = qmp.call("human-monitor-command", json!({"command-line": line}))?;
+            let digits = answer.as_str().and_then(|it| it.trim().rsplit("0x").next());
+            io::Result::Ok(digits.and_then(|it| u8::from_str_radix(it, 16).ok()))
+        };
+        for &(channel, unit) in &self.ide_cds {
+            if read(STATUS_PORTS, channel)?.is_none_or(|it| it & WANTS_DATA != 0)
+                && read(UNIT_PORTS, channel)?.is_none_or(|it| it >> 4 & 1 == unit)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Does `work` that drains the disks, and returns for how long the guest was kept back for that.
@@ -125,6 +185,23 @@ impl Brake {
         self.signals.throttle.note_hold(time);
         self.signals.gauges.note_stall(nanos(time));
         Ok(time)
+    }
+
+    /// Each further pass follows a look at a guest that was amid a command for an IDE CD.
+    fn prepare_stop(&self, qmp: &mut Qmp, gives_up: GivesUp) -> io::Result<bool> {
+        let began = Instant::now();
+        let is_late = || began.elapsed() > CD_COMMANDS_END_WITHIN;
+        while self.prepare_drain(qmp, gives_up)? {
+            if is_late()
+                || !self.is_in_cd_command(qmp)?
+                || qmp.call("query-status", json!({}))?["running"] != true
+            {
+                return Ok(true);
+            }
+            qmp.release();
+            while !is_late() && !gives_up() && self.is_in_cd_command(qmp)? {}
+        }
+        Ok(false)
     }
 
     /// Returns whether a drain may follow. The vCPUs may then be parked.
@@ -202,7 +279,7 @@ impl Brake {
 }
 
 /// It grows with each step that ends on one of the guest's disks.
-pub fn count_requests(qmp: &mut Qmp) -> io::Result<u64> {
+fn count_requests(qmp: &mut Qmp) -> io::Result<u64> {
     let disks = qmp.call("query-blockstats", json!({}))?;
     let stats = disks.as_array().into_iter().flatten().filter_map(|it| it["stats"].as_object());
     let counts = stats.flatten().filter(|(name, _)| name.ends_with("_operations"));

@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, RwLock};
 use stillpoint_machine::{FolderDate, MachineError};
-use stillpoint_runstate::{Admission, Authority, HoldKind, RunControl};
+use stillpoint_runstate::{Admission, Authority, Epoch, HoldKind, Order, RunControl};
 use stillpoint_supervisor::meter::Gauges;
 use stillpoint_supervisor::server::{Doorbell, Expendable};
 use twox_hash::XxHash3_64;
@@ -269,6 +269,13 @@ impl Shared {
     pub fn post(&self, change: impl FnOnce(&mut Board)) {
         change(&mut self.board.lock());
         self.changed.notify_all();
+        self.control_bell.ring();
+    }
+
+    /// For a VM that has changed under that `hold`. Its seal is then refused, and the copy goes on.
+    pub fn lift_final_pause(&self, hold: Epoch) {
+        // It fails only if the hold has ended anyway.
+        _ = self.control.with(|authority| authority.order(&Order::Release(hold)));
         self.control_bell.ring();
     }
 

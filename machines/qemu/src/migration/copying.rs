@@ -12,13 +12,15 @@ use stillpoint_supervisor::server::cannot;
 
 use super::throttle;
 use crate::board::Shared;
+use crate::board::brake::IN_CD_COMMAND;
 use crate::process::blocks::AllMemory;
 use crate::process::logged::QemuRam;
-use crate::stream::departure::{Departure, Stage, Tracker};
+use crate::stream::departure::{Course, Departure, Stage, Tracker};
 use crate::stream::saved::Proof;
 
 const SHALLOW_BYTES: usize = 96 << 10;
 const LOOK_AT_DISKS_EVERY: Duration = Duration::from_millis(5);
+const LOOK_AT_LANES_EVERY: Duration = Duration::from_micros(50);
 /// A final pause compares at least so many bytes a second. The check before it has no priority, so
 /// on a busy host its own time says too little.
 const COMPARED_BYTES_S: f64 = 1e9;
@@ -99,6 +101,7 @@ impl Copying {
         course.findings.is_compared = last.is_compared;
         if let Some(halt) = hold.and_then(|hold| course.halt_under(hold)) {
             halt.has_named_last_pages = true;
+            departure.news.notify_all();
         }
         Ok(last)
     }
@@ -119,17 +122,55 @@ impl Copying {
         departure.await_under(hold, |course| course.halt_under(hold)?.has_saved.then_some(()))?;
         let memory =
             shared.if_compared(|| shared.ram.read().sum()).map_err(MachineError::Failed)?;
-        departure.await_under(hold, |course| {
+        let proof = departure.await_under(hold, |course| {
             let disks = match course.disks {
                 Stage::None => None,
                 Stage::Sent(under, digest) if under == hold => Some(digest),
                 _ => return None,
             };
             let (stream_bytes, stream_digest) = course.preface?;
-            let halt = course.halt_under(hold).filter(|halt| halt.devices.is_some())?;
-            halt.proof = Some(Proof { stream_bytes, stream_digest, memory, disks, pages: 0 });
-            Some(())
+            course.halt_under(hold).filter(|halt| halt.devices.is_some())?;
+            Some(Proof { stream_bytes, stream_digest, memory, disks, pages: 0 })
+        })?;
+        // The guest may run again by the time of the answer.
+        let checked = self.check_cds();
+        departure.await_under(hold, |_| Some(())).and(checked)?;
+        if self.has_memory_changed(hold)? {
+            shared.lift_final_pause(hold);
+            return Ok(());
+        }
+        departure.await_under(hold, |course| {
+            course.halt_under(hold).map(|halt| halt.proof = Some(proof))
         })
+    }
+
+    fn check_cds(&self) -> Result<()> {
+        let brake = self.shared.errands.brake();
+        if !brake.has_ide_cd() {
+            return Ok(());
+        }
+        let found = self.shared.errands.run(move |qmp| brake.is_in_cd_command(qmp));
+        match found.map_err(cannot("look at the VM's CD"))? {
+            true => Err(MachineError::Failed(IN_CD_COMMAND.into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Waits until all else has been read.
+    fn has_memory_changed(&self, hold: Epoch) -> Result<bool> {
+        let Self { departure, .. } = self;
+        let is_named = |course: &mut Course| Some(course.halt_under(hold)?.has_named_last_pages);
+        departure.await_under(hold, |course| is_named(course)?.then_some(()))?;
+        let began = Instant::now();
+        loop {
+            if let Some(has_changed) = departure.tracker()?.look_again()? {
+                return Ok(has_changed);
+            }
+            std::thread::sleep(
+                (began.elapsed() / 8).clamp(LOOK_AT_LANES_EVERY, LOOK_AT_DISKS_EVERY),
+            );
+            departure.await_under(hold, is_named)?;
+        }
     }
 
     /// QEMU's stop has flushed them, but does not say whether that failed.

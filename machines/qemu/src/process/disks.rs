@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -14,9 +15,10 @@ use serde_json::json;
 use stillpoint_supervisor::server::thread;
 
 use super::qmp::Qmp;
+use crate::files::name_of;
 
 /// QEMU makes each request with one of these, on a thread of its own.
-const DISK_CALLS: [i64; 10] = [
+const DISK_CALLS: [i64; 11] = [
     libc::SYS_pread64,
     libc::SYS_pwrite64,
     libc::SYS_preadv,
@@ -27,13 +29,18 @@ const DISK_CALLS: [i64; 10] = [
     libc::SYS_fdatasync,
     libc::SYS_fallocate,
     libc::SYS_ftruncate,
+    libc::SYS_lseek,
 ];
+/// It discards and zeroes a block device with an `ioctl` of this family.
+const BLOCK_IOCTLS: u64 = 0x12;
 
 #[derive(Default)]
 pub struct Disks {
     /// None for a VM without disks.
     pub qemu: Option<u32>,
     writable: Arc<Vec<File>>,
+    /// A final pause needs the storage, even for a guest that has written nothing.
+    pub are_leaving: bool,
     /// While an answer is awaited: the threads that were in a request, and their calls.
     in_flight: Option<Vec<(PathBuf, String)>>,
     flush: Option<JoinHandle<()>>,
@@ -76,14 +83,22 @@ impl Disks {
         let stats = disks.as_array().into_iter().flatten().map(|it| &it["stats"]);
         let counts = stats.flat_map(|it| [&it["wr_operations"], &it["unmap_operations"]]);
         self.writes = counts.filter_map(|count| count.as_u64()).fold(0, u64::wrapping_add);
-        if self.writes != self.flushed_writes {
+        if self.writes != self.flushed_writes || self.are_leaving {
             let files = self.writable.clone();
-            // An error is an answer too, and QEMU's own descriptor will get it.
-            let flush = move || files.iter().for_each(|file| drop(file.sync_data()));
+            let flush = move || files.iter().for_each(probe);
             self.flush = thread("helper").spawn(flush).ok();
         }
         Ok(())
     }
+}
+
+/// An error is an answer too, and QEMU's own descriptor will get it.
+fn probe(disk: &File) {
+    // A frozen file system answers a flush at once, but not even an empty write.
+    if disk.metadata().is_ok_and(|it| it.is_file()) {
+        _ = File::options().write(true).open(name_of(disk)).map(|it| it.write_at(&[], 0));
+    }
+    _ = disk.sync_data();
 }
 
 pub fn is_under_way((thread, call): &(PathBuf, String)) -> bool {
@@ -96,9 +111,17 @@ pub fn requests_of(process: u32) -> Vec<(PathBuf, String)> {
     let request = |thread: fs::DirEntry| {
         let path = thread.path().join("syscall");
         let call = fs::read_to_string(&path).ok()?;
-        DISK_CALLS.contains(&call.split(' ').next()?.parse().ok()?).then_some((path, call))
+        is_request(&call)?.then_some((path, call))
     };
     threads.filter_map(request).collect()
+}
+
+/// `call` is a number and its arguments, as the kernel shows them.
+fn is_request(call: &str) -> Option<bool> {
+    let mut words = call.split(' ');
+    let (number, second) = (words.next()?.parse().ok()?, words.nth(1)?.strip_prefix("0x")?);
+    let family = u64::from_str_radix(second, 16).ok()? >> 8 & 0xff;
+    Some(DISK_CALLS.contains(&number) || number == libc::SYS_ioctl && family == BLOCK_IOCTLS)
 }
 
 #[cfg(test)]
@@ -109,10 +132,16 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_discard_on_a_block_device_is_a_request_and_a_vcpus_call_is_none() {
+        assert_eq!(is_request("16 0xb 0x1277 0x7f10 0x0"), Some(true));
+        assert_eq!(is_request("16 0x12 0xae80 0x0 0x0"), Some(false));
+    }
+
+    #[test]
     fn a_disk_is_asked_for_a_flush_until_qemu_has_made_its_own() {
         let (ours, mut theirs) = UnixStream::pair().unwrap();
         let answer = json!({"return": [{"stats": {"wr_operations": 1}}]});
-        (0..5).for_each(|_| writeln!(theirs, "{answer}").unwrap());
+        (0..6).for_each(|_| writeln!(theirs, "{answer}").unwrap());
         let mut qmp = Qmp::greet(ours).unwrap();
         let mut disks = Disks::new(0, vec![tempfile::tempfile().unwrap()]);
         let mut flushes = |disks: &mut Disks| {
@@ -124,5 +153,7 @@ mod tests {
         assert!(flushes(&mut disks), "after a refused pause, the stop would flush unchecked");
         disks.note_stop();
         assert!(!flushes(&mut disks));
+        disks.are_leaving = true;
+        assert!(flushes(&mut disks), "a move would release the images unchecked");
     }
 }

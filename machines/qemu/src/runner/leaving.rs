@@ -22,7 +22,9 @@ fn unsaved(cause: String) -> String {
 impl Runner<'_> {
     pub(super) fn tend_departure(&mut self) -> io::Result<()> {
         let departure = self.shared.board.lock().departure.clone();
-        let Some(departure) = departure.filter(|it| !it.is_over()) else { return Ok(()) };
+        let departure = departure.filter(|it| !it.is_over());
+        self.disks.are_leaving = departure.is_some();
+        let Some(departure) = departure else { return Ok(()) };
         let mut course = departure.course.lock();
         let is_stopped = self.pass.is_none() && self.sending.is_none();
         let done = if course.blocks.is_none() {

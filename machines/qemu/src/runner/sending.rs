@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use stillpoint_supervisor::clock::nanos;
 
 use super::{MIGRATING, MOMENT, Runner};
+use crate::board::brake::IN_CD_COMMAND;
 use crate::process::qmp::Qmp;
 use crate::stream::outgoing::Outgoing;
 
@@ -156,9 +157,13 @@ impl Runner<'_> {
         if is_early || std::mem::replace(&mut outgoing.course.lock().has_begun, true) {
             return Ok(None);
         }
+        let is_snapshot = self.pass.is_none() && self.shared.signals.wish.lock().has_right;
         if self.has_ejected {
             // Under emulation, QEMU would wait for that vCPU for ever.
             outgoing.fail("the guest has ejected a vCPU or a device, so QEMU cannot send it");
+            return Ok(None);
+        } else if is_snapshot && self.brake.is_in_cd_command(&mut self.qmp)? {
+            outgoing.fail(IN_CD_COMMAND);
             return Ok(None);
         }
         // If this process dies, QEMU must not see its stream fail and take its disks back, even for

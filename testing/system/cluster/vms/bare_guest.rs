@@ -1,5 +1,7 @@
 //! A guest without an operating system, which runs even under a KVM that cannot boot one.
 
+mod commands;
+
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;

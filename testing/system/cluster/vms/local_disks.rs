@@ -207,3 +207,32 @@ async fn a_recovery_that_is_refused_accepts_no_older_disks() {
     lab.cli("guest delete other").await.done();
     assert_eq!(refusal(afresh).await, Code::Lost);
 }
+
+#[tokio::test]
+async fn a_move_reads_no_holes_that_a_discard_has_left_and_frees_what_it_had_sent() {
+    use std::os::unix::fs::FileExt;
+
+    const PLACE: u64 = (700 << 30) + 4096;
+    let Some(lab) = crate::vm_copies::lab_for("a discard in a move", |_| {}).await else { return };
+    let disk = |host| lab.local_folder(host).join("g.data");
+    let file = std::fs::File::create(disk(A)).unwrap();
+    file.set_len(1 << 40).and_then(|()| file.write_all_at(b"old", PLACE)).unwrap();
+    let mut vm = lab.define_vm("g", "shell=1").unwrap();
+    vm.disks.push(VmDisk { path: "g.data".into(), storage: Storage::Local, ..VmDisk::default() });
+    lab.create(crate::vm_copies::linux(vm)).await;
+    let (id, reached) = lab.hold_at(Step::FinalPause, unhurried("g", B)).await;
+    lab.api.cancel_migration(&id).await.unwrap();
+    drop(reached);
+    lab.assert_aborts(&id).await;
+    lab.assert_tidy().await;
+    let discard = "busybox blkdiscard /dev/vdb && \
+        echo new | dd of=/dev/vdb bs=4096 seek=9 conv=sync oflag=direct 2>&-; echo $?";
+    assert_eq!(super::backups::shell(&lab, "g", discard).await, "0");
+    lab.assert_commits(&lab.api.migrate(unhurried("g", B)).await.unwrap().id).await;
+    until_only_copy(&lab, B, DiskState::InUse).await;
+    for (place, expected) in [(PLACE, [0; 3]), (9 * 4096, *b"new")] {
+        let mut found = [1; 3];
+        std::fs::File::open(disk(B)).unwrap().read_exact_at(&mut found, place).unwrap();
+        assert_eq!(found, expected);
+    }
+}

@@ -2,6 +2,7 @@
 
 use stillpoint_api::{Code, Doubts, Guest, GuestState, GuestSummary, Problem, Recovered};
 use stillpoint_http::{History, Released};
+use stillpoint_protocol::Release;
 
 use super::vm::add_vm;
 use crate::client::placement::add_rules;
@@ -123,6 +124,10 @@ pub fn describe(guest: &Guest) -> String {
             ""
         };
         facts.row(&[&"build", &format!("{build}{renewal}")]);
+    }
+    let lacks_guards = |vm| Release::of_build(guest.build.as_deref()).lacks_guards_for(vm);
+    if guest.state != GuestState::Stopped && guest.vm.iter().any(lacks_guards) {
+        facts.row(&[&"warning", &Release::WITHOUT_GUARDS]);
     }
     guest.vm.iter().for_each(|vm| add_vm(&mut facts, vm));
     add_rules(&mut facts, &guest.rules, guest.broken_rule.as_ref());

@@ -282,7 +282,7 @@ impl<'a, 'b> Copy<'a, 'b> {
     fn finish(&mut self) -> io::Result<()> {
         let departure = self.sender.departure;
         let Some(hold) = departure.course.lock().awaits_disks() else { return Ok(()) };
-        self.tracker.harvest_the_rest()?;
+        let written_bytes = self.tracker.harvest_the_rest()?;
         self.sweep()?;
         if departure.course.lock().awaits_disks() != Some(hold) {
             return Ok(());
@@ -291,8 +291,12 @@ impl<'a, 'b> Copy<'a, 'b> {
         }
         // The destination need not wait for the seal with its flush.
         self.sender.note(Note::Flush(self.flushes.0))?;
-        while self.sender.line.wait(0)?.is_some() {}
-        self.sender.enter(Stage::Sent(hold, self.digest.finish()));
+        if self.tracker.has_changed_since(written_bytes)? {
+            self.sender.shared.lift_final_pause(hold);
+        } else {
+            while self.sender.line.wait(0)?.is_some() {}
+            self.sender.enter(Stage::Sent(hold, self.digest.finish()));
+        }
         // QEMU is left alone in its switch-over.
         let mut course = departure.course.lock();
         departure

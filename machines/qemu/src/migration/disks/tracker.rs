@@ -8,18 +8,19 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
+use std::slice::from_ref;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, UNIX_EPOCH};
 
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, fadvise, fstatfs};
 use serde_json::{Value, json};
 use stillpoint_handoff::disks::Extents;
 use stillpoint_runstate::AttemptId;
 
 use super::exports::{Exports, new_name};
 use super::nbd::{IsOver, Nbd};
-use crate::board::accounts::{Account, Accounts};
+use crate::board::accounts::{Account, Accounts, COARSENESS};
 use crate::board::backlog::{Backlog, Survey};
 use crate::board::errands::Errands;
 use crate::files::bases::stamp_of;
@@ -30,11 +31,19 @@ use crate::files::image;
 const BATCH_RUNS: usize = 256;
 /// Each run is a request to both QEMUs, which wakes threads there and interrupts the hosts.
 const RUN_BYTES: u64 = 1 << 20;
+/// Written runs of this length may be discards. They are searched for holes if they add up to that.
+const LONG_RUN_BYTES: (u64, u64) = (1 << 20, 256 << 20);
 
-/// None if the file has changed so lately that another write could leave its time as it is.
+/// None if another write could leave the file's time as it is.
+///
+/// A write through a mapping changes the time only if it makes a clean page dirty. A sync cleans
+/// them all, but not in a file system that has no storage.
 fn lasting_stamp(file: &File) -> Option<String> {
-    let (now, stamp) = (UNIX_EPOCH.elapsed().ok()?, stamp_of(file).ok()?);
-    let facts = file.metadata().ok()?;
+    const RAMFS_MAGIC: i64 = 0x8584_58f6;
+    let now = UNIX_EPOCH.elapsed().ok()?;
+    fstatfs(file).ok().filter(|it| ![libc::TMPFS_MAGIC, RAMFS_MAGIC].contains(&it.f_type))?;
+    file.sync_data().ok()?;
+    let (stamp, facts) = (stamp_of(file).ok()?, file.metadata().ok()?);
     let changed = Duration::new(facts.ctime().try_into().ok()?, facts.ctime_nsec() as u32);
     let tick = Duration::from_millis(if facts.ctime_nsec() == 0 { 2000 } else { 50 });
     (changed + tick < now).then_some(stamp)
@@ -79,6 +88,7 @@ impl<'a> Tracker<'a> {
             |it: &Drive| image::check_can_move(&it.file, it.disk.format).map_err(|e| it.blame(e));
         let disk_bytes = drives.iter().map(size).collect::<io::Result<_>>()?;
         let exports = Exports::start(qemu, is_over.clone())?;
+        qemu.brake().is_watched.store(true, SeqCst);
         let (views, spent, throttle, held) = Default::default();
         Ok(Self {
             qemu,
@@ -124,7 +134,9 @@ impl<'a> Tracker<'a> {
         if self.accounts.disks[disk].bitmap.is_empty() {
             self.accounts.disks[disk].bitmap = self.add_bitmap(disk)?;
             // What a guest does may stay in QEMU's cache, and leave the file as it is.
-            let stamp = stamp_with_bases(&self.drives[disk]).filter(|_| !has_run.load(SeqCst));
+            let stamp =
+                (!has_run.load(SeqCst)).then(|| stamp_with_bases(&self.drives[disk])).flatten();
+            let stamp = stamp.filter(|_| !has_run.load(SeqCst));
             self.accounts.has_receipt &=
                 stamp.is_some() && stamp == self.accounts.disks[disk].stamp;
             self.accounts.disks[disk].stamp = stamp;
@@ -137,30 +149,38 @@ impl<'a> Tracker<'a> {
         let view = self.view(disk, export)?;
         self.views.push(view);
         let mut survey = Survey::default();
-        self.list_data(disk, 0..self.disk_bytes[disk], |run| survey.add(run))?;
+        self.list_data(disk, from_ref(&(0..self.disk_bytes[disk])), |run| survey.add(run))?;
         Ok(survey.finish())
     }
 
-    /// Gives the runs in which an empty image would differ from that part of the disk.
+    /// Gives the runs in which an empty image would differ from those parts of the disk.
     fn list_data(
         &self,
         disk: usize,
-        part: Range<u64>,
+        parts: &[Range<u64>],
         mut take: impl FnMut(Range<u64>),
     ) -> io::Result<()> {
         const READS_AS_ZERO: u64 = 2;
-        let (export, Range { start, end }) = (&self.views[disk].export, part);
+        let (export, bytes) = (&self.views[disk].export, self.disk_bytes[disk]);
         // Beyond its base, an empty clone reads as zeros too.
         let base = self.drives[disk].bases.first();
         let covered = base.map_or(Ok(0), |it| image::size_of(it.opened()?, it.named.format))?;
-        let covered = covered.min(end).next_multiple_of(BLOCK_BYTES).clamp(start, end);
-        if covered > start {
+        let covered = covered.min(bytes).next_multiple_of(BLOCK_BYTES);
+        if parts.iter().any(|part| part.start < covered) {
             let mut layers = self.dial(disk, export, "qemu:allocation-depth")?;
-            layers.list_within(start..covered, |depth| depth == 1, &mut take)?;
+            for Range { start, end } in parts {
+                layers.list_within(*start..covered.min(*end), |depth| depth == 1, &mut take)?;
+            }
         }
-        if covered < end {
+        if parts.iter().any(|part| covered < part.end) {
             let mut rest = self.dial(disk, export, "base:allocation")?;
-            rest.list_within(covered..end, |it| it & READS_AS_ZERO == 0, take)?;
+            for Range { start, end } in parts {
+                rest.list_within(
+                    covered.max(*start)..*end,
+                    |it| it & READS_AS_ZERO == 0,
+                    &mut take,
+                )?;
+            }
         }
         Ok(())
     }
@@ -173,7 +193,7 @@ impl<'a> Tracker<'a> {
                 return Ok(part.start);
             }
             let mut data = Blocks::default();
-            self.list_data(disk, part, |run| data.insert(run))?;
+            self.list_data(disk, &[part], |run| data.insert(run))?;
             self.accounts.disks[disk].debt.dirty(&data);
             self.accounts.disks[disk].backlog.advance();
         }
@@ -207,6 +227,35 @@ impl<'a> Tracker<'a> {
         self.views[disk].nbd.list(|flags| flags & 1 != 0)
     }
 
+    /// Owes what the current export's bitmap has. Returns the bytes in that, and in what is owed for it.
+    ///
+    /// It leaves out the holes of a discard, where the destination has never been sent anything.
+    fn owe_written(&mut self, disk: usize) -> io::Result<(u64, u64)> {
+        let (mut owed, mut long, whole) = (Blocks::default(), Vec::new(), 0..self.disk_bytes[disk]);
+        let sort = |run: Range<u64>| match run.end - run.start < LONG_RUN_BYTES.0 {
+            true => owed.insert(run),
+            false => long.push(run),
+        };
+        self.views[disk].nbd.list_within(whole, |flags| flags & 1 != 0, sort)?;
+        let length = |run: &Range<u64>| run.end.next_multiple_of(BLOCK_BYTES) - run.start;
+        let long_bytes: u64 = long.iter().map(length).sum();
+        let written_bytes = owed.bytes() + long_bytes;
+        if long_bytes < LONG_RUN_BYTES.1 {
+            long.drain(..).for_each(|run| owed.insert(run));
+        }
+        self.list_data(disk, &long, |run| owed.insert(run))?;
+        let account = &mut self.accounts.disks[disk];
+        for Range { start, end } in long {
+            let sent = account.ever_sent.runs_from(start / COARSENESS);
+            let sent = sent.map(|run| run.start * COARSENESS..run.end * COARSENESS);
+            for run in sent.take_while(|run| run.start < end) {
+                owed.insert(run.start.max(start)..run.end.min(end));
+            }
+        }
+        account.debt.dirty(&owed);
+        Ok((written_bytes, owed.bytes()))
+    }
+
     /// Owes what the guest has written since the last harvest, and returns how much that is.
     pub fn harvest(&mut self) -> io::Result<u64> {
         let (mut bytes, mut changed) = (0, Vec::new());
@@ -216,11 +265,9 @@ impl<'a> Tracker<'a> {
             }
             // The next bitmap begins before this one is read, so no write falls between them.
             self.spent.push((disk, self.add_bitmap(disk)?));
-            let written = self.written(disk)?;
+            bytes += self.owe_written(disk)?.1;
             let (account, last) = (&mut self.accounts.disks[disk], self.spent.len() - 1);
-            account.debt.dirty(&written);
             std::mem::swap(&mut account.bitmap, &mut self.spent[last].1);
-            bytes += written.bytes();
             self.views[disk].nbd.close();
             changed.push(disk);
         }
@@ -239,13 +286,17 @@ impl<'a> Tracker<'a> {
         Ok(bytes)
     }
 
-    /// The same, once the guest has stopped for good.
-    pub fn harvest_the_rest(&mut self) -> io::Result<()> {
-        for disk in 0..self.drives.len() {
-            let written = self.written(disk)?;
-            self.accounts.disks[disk].debt.dirty(&written);
-        }
-        Ok(())
+    /// The same, once the guest has stopped for good. Returns how much the bitmaps have.
+    pub fn harvest_the_rest(&mut self) -> io::Result<u64> {
+        (0..self.drives.len()).map(|disk| Ok(self.owe_written(disk)?.0)).sum()
+    }
+
+    /// Whether anything has been written since the bitmaps had so many `bytes`, which only grow.
+    pub fn has_changed_since(&mut self, bytes: u64) -> io::Result<bool> {
+        let brake = self.qemu.brake();
+        let is_still = !brake.has_steps || self.qemu.run(move |qmp| brake.has_stayed_still(qmp))?;
+        let now = (0..self.drives.len()).map(|disk| Ok(self.written(disk)?.bytes()));
+        Ok(!is_still || now.sum::<io::Result<u64>>()? != bytes)
     }
 
     /// One that is refused is still exported, and goes the next time.
@@ -276,6 +327,7 @@ impl<'a> Tracker<'a> {
             let run = run.start..run.end.min(self.disk_bytes[disk]);
             bytes += run.end - run.start;
             taken.insert(run.clone());
+            account.ever_sent.insert(run.start / COARSENESS..run.end.div_ceil(COARSENESS));
             match runs.last_mut() {
                 Some(last) if last.end == run.start && run.end - last.start <= RUN_BYTES => {
                     last.end = run.end;
@@ -351,9 +403,40 @@ impl Drop for Tracker<'_> {
     /// Each of these fails only if QEMU is gone.
     fn drop(&mut self) {
         self.views.clear();
+        self.qemu.brake().is_watched.store(false, SeqCst);
         _ = self.throttle(None);
         _ = self.qemu.await_disks(&|| false);
         _ = self.exports.stop();
         self.remove_spent();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn no_stamp_outlasts_a_write_through_an_older_mapping() {
+        let on_disk = std::env::current_exe().unwrap().with_file_name("");
+        for folder in [on_disk, "/dev/shm".into()] {
+            let file = tempfile::tempfile_in(&folder).unwrap();
+            file.set_len(BLOCK_BYTES).unwrap();
+            let (rights, fd) = (libc::PROT_READ | libc::PROT_WRITE, file.as_raw_fd());
+            // SAFETY: it is a new mapping, which is never removed.
+            let page =
+                unsafe { libc::mmap(std::ptr::null_mut(), 1, rights, libc::MAP_SHARED, fd, 0) };
+            assert_ne!(page, libc::MAP_FAILED);
+            let stamp_after = |byte: u8| {
+                // SAFETY: nothing else uses the mapping.
+                unsafe { page.cast::<u8>().write_volatile(byte) };
+                std::thread::sleep(Duration::from_millis(100));
+                lasting_stamp(&file)
+            };
+            let first = stamp_after(1);
+            assert!(first.is_none() || stamp_after(2) != first, "in {folder:?}");
+        }
     }
 }
