@@ -16,6 +16,10 @@ A first try counted only the present neighbours, among which a silent host never
 
 **Cost.** Such a create takes up to five more calls, and waits up to 0.5 s for them, or 3.5 s if most are slow. Each host keeps the copies of up to 256 deleted guests.
 
-**Left.** The repeat acts if those hosts have lost their disks, are retired or fenced, or have dropped the copy for 256 later ones
-(`a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk`, which is expected to fail). Nothing then tells an old id from a new one.
-The later guest could only refuse every id of a caller's own for 12 hours, and with them the snapshots of each backup that names its requests.
+**If every record is gone,** the later guest takes any id of a caller's own for one of its namesake's, and refuses it for 12 hours unless it has a current `seen_epoch`
+(`a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk`).
+
+A missing copy is no evidence of that, since hosts drop those of guests that served nothing. Refusing then would hit every backup that reuses a name. So each host says if it began without a file, and how long ago.
+The records count as gone if every host that answers began after the controller saw the deletion. Both times are on steady clocks.
+
+**Left.** The repeat acts if such a host's daemon or the controller has restarted since, if the hosts that answer never kept the copy, or if they have dropped it for 256 later ones.

@@ -166,6 +166,11 @@ class History:
         is_asked = made is not None and made.body.get("restart") == "on-failure"
         return is_asked and self.was_killed(guest, start, end)
 
+    def was_recovered(self, guest: str, start: float, end: float) -> bool:
+        """Whether a recovery from its saved copy may have acted between those times."""
+        calls = (call for call in self.by_subject[guest] if call.verb == "recover")
+        return any(call.sent <= end and start <= call.done for call in calls)
+
     def faults_during(self, start: float, end: float, roles: Iterable[str] = ()) -> list[Fault]:
         return [
             fault

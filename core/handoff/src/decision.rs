@@ -203,9 +203,12 @@ impl Decision {
     /// Whether the guest went on at neither host, and the attempt waits for [`close`](Self::close).
     /// Only the hosts' words count, since a ledger can lose a clearance unnoticed.
     pub fn is_stranded(&self) -> bool {
+        // A source may have taken a seal back, and died while the destination had all of it.
+        let may_yet_save = self.cleared
+            && !matches!(self.mark(Side::Destination), Some(Mark::Dropped | Mark::Saved));
         self.landed().is_none()
             && self.has_finished(Side::Source)
-            && (self.never_ran_there() || self.has_finished(Side::Destination))
+            && (self.never_ran_there() && !may_yet_save || self.has_finished(Side::Destination))
     }
 
     /// Whether the source must be asked once more before that. It may have heard of a revival since

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::digests::LASTS_FOR;
 use crate::receipts::{Key, fingerprint};
 use crate::served::Kind;
 use crate::{
@@ -80,6 +81,13 @@ impl Stops {
             is_a_namesakes: true,
             ..Self::default()
         })
+    }
+
+    /// The same if every record of the earlier guest is gone, so that any id may be one of its own.
+    pub fn of_forgotten_namesake() -> Self {
+        let mut served = Served::default();
+        served.inherit_anything(LASTS_FOR, Duration::ZERO);
+        Self { served, is_a_namesakes: true, ..Self::default() }
     }
 
     /// For a request that [stops for good](Command::stops_for_good). A pause counts only while its hold lasts.

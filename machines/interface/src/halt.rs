@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stillpoint_handoff::GuestId;
 use stillpoint_runstate::Stops;
 
-/// One file of JSON.
+/// One [line](crate::lines) of JSON.
 #[derive(Serialize, Deserialize)]
 pub struct HaltNote {
     /// Of the copy that wrote it.

@@ -12,6 +12,7 @@ pub mod checksum;
 mod devices;
 pub mod encoding;
 mod halt;
+pub mod lines;
 mod marks;
 mod memory;
 pub mod snapshot;

@@ -108,7 +108,7 @@ impl Host {
             None => None,
         };
         let answer = self.at_owner(guest, deadline, |copy| async move {
-            if request.command.stops_for_good() {
+            if request.command != Command::Withdraw {
                 copy.reading_stops.begin(&*copy.machine).await?;
             }
             let under_way = copy.commands.begin();

@@ -4,7 +4,6 @@
 //! old, so a daemon that knows that it has lost some [doubts the rest](Notes::doubt).
 
 pub mod files;
-pub mod lines;
 pub mod log;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

@@ -10,6 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use stillpoint_api::{Code, CommandCall, GuestReply, Problem, Result};
 use stillpoint_handoff::GuestId;
+use stillpoint_machine::lines;
 use stillpoint_protocol::{COMMAND_BUDGET, Shelf};
 use stillpoint_runstate::{DeliveryId, Request};
 use tokio::time::{sleep, timeout};
@@ -114,7 +115,7 @@ pub struct DiskShelf(pub Arc<dyn Disk>);
 #[async_trait]
 impl Shelf for DiskShelf {
     async fn put(&self, guest: GuestId, withdrawal: &Request) -> io::Result<()> {
-        self.0.write(&file_of(guest, withdrawal.delivery), serde_json::to_vec(withdrawal)?).await
+        self.0.write(&file_of(guest, withdrawal.delivery), lines::to_file(withdrawal)?).await
     }
 
     async fn remove(&self, guest: GuestId, delivery: DeliveryId) -> io::Result<()> {
@@ -138,7 +139,7 @@ impl DiskShelf {
         let mut outcome = Ok(());
         for (file, _) in self.0.list().await? {
             let Some(guest) = guest_in(&file) else { continue };
-            match self.0.read(&file, 0, MAX_BYTES).await.map(|json| serde_json::from_slice(&json)) {
+            match self.0.read(&file, 0, MAX_BYTES).await.map(|json| lines::from_file(&json)) {
                 Ok(Ok(request)) => found(guest, request),
                 Ok(Err(error)) => warn!(file, %error, "ignoring a damaged withdrawal"),
                 Err(error) => outcome = Err(error),

@@ -16,6 +16,7 @@ PROMPTLY_S = 3.0
 LATE_LIMIT_S = 2.0
 # A restart sets each count of steps to a multiple of this.
 STEPS_JUMP = 10**12
+REBOOTS_JUMP = 10**9
 
 
 def answered_in_time(history: History, tally: Tally) -> None:
@@ -33,6 +34,12 @@ def is_shown(stop: Stop, look: Call) -> bool:
     return any(hold["epoch"] == stop.epoch for hold in look.reply["holds"])
 
 
+def counted(look: Call) -> list[int]:
+    """Its counts, without what recoveries have skipped."""
+    steps = [steps % STEPS_JUMP for steps in look.reply["steps"]]
+    return [*steps, look.reply["reboots"] % REBOOTS_JUMP]
+
+
 def check_still(history: History, tally: Tally, stop: Stop) -> None:
     looks = history.under(stop, "look")
     for look in looks:
@@ -42,6 +49,8 @@ def check_still(history: History, tally: Tally, stop: Stop) -> None:
         same = all(earlier.reply[key] == later.reply[key] for key in ("steps", "reboots"))
         if history.was_restarted(stop.guest, earlier.sent, later.done):
             same = same or all(steps % STEPS_JUMP == 0 for steps in later.reply["steps"])
+        if history.was_recovered(stop.guest, earlier.sent, later.done):
+            same = same or counted(earlier) == counted(later)
         tally.check(same, "a vCPU stepped", stop.granted, earlier, later)
     for earlier, later in pairwise(history.under(stop, "checksum", "snapshot")):
         sums = {call.reply.get("memory") or call.reply["checksum"] for call in (earlier, later)}
@@ -66,7 +75,11 @@ def end_only_as_promised(history: History, tally: Tally) -> None:
         for call in stop.endings + (renewals if stop.granted.verb == "pause" else []):
             rivals = [e for e in stop.endings if e.request_id != call.request_id]
             if call.final and not any(rival.sent < call.done for rival in rivals):
-                lapsed = call.code == "hold_lapsed" and call.done >= stop.lapses_from
+                lapsed = call.code == "hold_lapsed" and (
+                    call.done >= stop.lapses_from
+                    or stop.lapses_from < math.inf
+                    and history.was_recovered(stop.guest, stop.granted.done, call.done)
+                )
                 asked = history.commands.get(call.request_id, [call])[0].sent
                 if history.was_restarted(stop.guest, asked, call.done) and call.code == "too_old":
                     continue

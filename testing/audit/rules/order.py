@@ -89,6 +89,7 @@ def reboots_run_once(history: History, tally: Tally) -> None:
         stamps = {call.reply["epoch"] for _, call in acknowledged if call.done < last.sent}
         tally.check(reboots(last) >= len(stamps), f"{len(stamps)} resets were due", last)
         has_jumped = history.was_restarted(guest, 0, last.done)
+        has_jumped = has_jumped or history.was_recovered(guest, 0, last.done)
         if "reboot_every" not in history.guests[guest].body:
             asked = {call.request_id for call in history.by_subject[guest] if call.verb == "reboot"}
             unanswered = len(asked) - len(acknowledged)

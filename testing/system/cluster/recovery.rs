@@ -91,7 +91,8 @@ async fn a_lost_guest_comes_back_on_another_host_with_its_id_holds_receipts_and_
     assert!(recovered.done().contains("later writes"), "{recovered:?}");
     let after = lab.assert_still("g").await;
     assert!([C, D].contains(&&*after.host) && after.epoch > before.epoch + (1 << 30), "{after:?}");
-    assert_eq!((&after.id, &after.steps, after.moves), (&before.id, &before.steps, 0));
+    let raised = Vec::from_iter(before.steps.iter().map(|it| it + 10u64.pow(12)));
+    assert_eq!((&after.id, &after.steps, after.moves), (&before.id, &raised, 0));
     assert_eq!((after.state, after.rescued), (GuestState::Suspended, None));
     assert_eq!(Vec::from_iter(after.holds.iter().map(|it| it.epoch)), [hold.epoch]);
     assert_eq!(lab.checksum("g").await, sum);

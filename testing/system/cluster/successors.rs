@@ -57,8 +57,15 @@ async fn an_old_copy_on_a_retired_host_takes_no_callers_pause() {
 #[tokio::test]
 async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_cut() {
     let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
-    let back = restart_after_an_unseen_power_off(lab, FaultKind::PowerOff).await;
+    let back = restart_after_an_unseen_power_off(lab, FaultKind::PowerOff, false).await;
     assert!(back.holds.iter().any(is_the_old_halt), "it has booted again, or will: {back:?}");
+}
+
+#[tokio::test]
+async fn such_a_vm_is_held_if_the_note_of_its_power_off_is_damaged() {
+    let Some(lab) = lab_for("a VM's own power-off", |_| {}).await else { return };
+    let back = restart_after_an_unseen_power_off(lab, FaultKind::PowerOff, true).await;
+    assert!(back.holds.iter().any(|it| it.holder.starts_with("a recovery")), "{back:?}");
 }
 
 #[tokio::test]
@@ -66,7 +73,7 @@ async fn a_vm_that_powers_off_while_its_daemon_is_down_stays_off_after_a_power_c
 async fn a_vm_that_powers_off_while_its_daemon_is_down_does_not_boot_after_its_hosts_disk_is_lost()
 {
     let lab = lab_for("a VM's own power-off", |_| {}).await.expect("this test needs QEMU");
-    let back = restart_after_an_unseen_power_off(lab, FaultKind::Reimage).await;
+    let back = restart_after_an_unseen_power_off(lab, FaultKind::Reimage, false).await;
     // It may power off again, but only after it has run.
     let is_held = |it: &stillpoint_api::Hold| is_the_old_halt(it) || !it.kind.is_halt();
     assert!(back.holds.iter().any(is_held), "it has booted again: {back:?}");
@@ -76,7 +83,7 @@ fn is_the_old_halt(hold: &stillpoint_api::Hold) -> bool {
     hold.kind.is_halt() && hold.epoch < 1 << 32
 }
 
-async fn restart_after_an_unseen_power_off(lab: Lab, fault: FaultKind) -> Guest {
+async fn restart_after_an_unseen_power_off(lab: Lab, fault: FaultKind, damages: bool) -> Guest {
     let (disk, log) =
         (publish(&lab, "disk", &[PRINT, POWER_OFF, HALT].concat()), path(&lab, "log"));
     let (restart, state) = (Restart::OnFailure, Some(GuestState::Paused));
@@ -96,6 +103,11 @@ async fn restart_after_an_unseen_power_off(lab: Lab, fault: FaultKind) -> Guest 
         Ok(())
     })
     .await;
+    if damages {
+        let note = folder.join(format!("{}.halt", vm.id));
+        let text = std::fs::read_to_string(&note).unwrap();
+        std::fs::write(note, text.replace("\"holds\"", "\"hnlds\"")).unwrap();
+    }
     let cut = lab.fault(fault, A).await;
     lab.undo(outage).await.unwrap();
     lab.recover(cut).await;

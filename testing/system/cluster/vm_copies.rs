@@ -24,6 +24,9 @@ pub fn linux(vm: Vm) -> NewGuest {
     NewGuest { machine: MachineKind::Qemu, vm: Some(vm), host: Some(A.into()), ..guest }
 }
 
+/// By a recovery, since the lost destination may have counted on.
+const SKIPPED_REBOOTS: u64 = 1_000_000_000;
+
 #[tokio::test]
 async fn a_vm_without_a_disk_keeps_its_memory_in_a_snapshot_and_in_its_last_copy() {
     let Some(lab) = lab_for("a VM's snapshot", |config| config.hosts = 3).await else { return };
@@ -38,7 +41,7 @@ async fn a_vm_without_a_disk_keeps_its_memory_in_a_snapshot_and_in_its_last_copy
 
     lose_in_a_move(&lab).await;
     let back = recover(&lab, Recover { host: Some(C.into()), ..Recover::default() }).await.unwrap();
-    assert_eq!((back.state, back.reboots), (GuestState::Paused, 0));
+    assert_eq!((back.state, back.reboots), (GuestState::Paused, SKIPPED_REBOOTS));
     assert_eq!(lab.checksum("g").await, sum);
     lab.resume("g", hold.epoch).await;
     lab.assert_runs("g").await;
@@ -55,7 +58,7 @@ async fn a_vm_with_a_disk_has_no_snapshot_and_boots_afresh_from_its_last_copy() 
     lose_in_a_move(&lab).await;
     assert_eq!(recover(&lab, Recover::default()).await.unwrap().id, first.id);
     assert_eq!(status_once(&lab, "g", |now| now.boots == 2).await.errors, 0);
-    assert_eq!(lab.show("g").await.reboots, 1);
+    assert_eq!(lab.show("g").await.reboots, SKIPPED_REBOOTS + 1);
 }
 
 #[tokio::test]

@@ -144,6 +144,9 @@ pub struct Traces {
     /// It may have a copy of them on its disk, which it has yet to read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub are_stops_unread: bool,
+    /// Set if it has no copy, and its daemon began without any, so long ago.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stops_kept_for: Option<std::time::Duration>,
 }
 
 /// For any other guest, and any other name, the host's [`Traces`] are empty.

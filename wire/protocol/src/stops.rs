@@ -56,6 +56,9 @@ pub struct KeptStops {
     pub copy: StopsCopy,
     /// It has been in memory since it was sent. Otherwise it is from a disk, which may be old.
     pub is_fresh: bool,
+    /// The guest's own host cannot read the note that a VM leaves when it stops by itself.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_halted: bool,
 }
 
 /// What a controller says of the guests and hosts that a host's copies name.

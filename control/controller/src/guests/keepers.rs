@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use stillpoint_handoff::GuestId;
-use stillpoint_protocol::{KeptStops, most_of};
+use stillpoint_protocol::{Traces, most_of};
 use stillpoint_state::view::View;
 
 use super::stops::Copies;
@@ -15,11 +15,16 @@ use crate::Controller;
 const MOST_KEEPERS: usize = 5;
 
 /// What each host that has answered keeps.
-pub(super) struct Answers(BTreeMap<String, Option<KeptStops>>);
+pub(super) struct Answers(BTreeMap<String, Traces>);
 
 impl Answers {
     pub fn copies(&self) -> Copies<'_> {
-        Copies(self.0.iter().filter_map(|(host, it)| Some((&**host, it.as_ref()?))).collect())
+        Copies(self.0.iter().filter_map(|(host, it)| Some((&**host, it.stops.as_ref()?))).collect())
+    }
+
+    /// Whether none of these hosts has a copy, nor could have one from so long ago.
+    pub fn reach_back_less_than(&self, time: Duration) -> bool {
+        self.0.values().all(|it| it.stops_kept_for.is_some_and(|kept_for| kept_for < time))
     }
 
     /// The hosts that may yet answer, if they are so many that they alone may know of something durable.
@@ -50,7 +55,7 @@ impl Controller {
         let ask = |name: String| async move {
             let peer = self.store.view().hosts.get(&name).filter(|it| it.is_up())?.peer()?;
             let traces = self.host_client(&peer, budget).traces(id, None, None).await.ok()?;
-            (!traces.are_stops_unread).then_some((name, traces.stops))
+            (!traces.are_stops_unread).then_some((name, traces))
         };
         let neighbours = self.store.view().neighbours(host).into_iter().map(|it| it.name);
         let first = BTreeSet::from_iter(neighbours.chain([host.into()]));

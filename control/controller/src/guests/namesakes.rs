@@ -65,9 +65,15 @@ impl Controller {
             match answers.awaited(&view, &host).filter(|_| new.replaces.is_none()) {
                 Some(awaited) => names = Vec::from_iter(awaited),
                 None => {
-                    return Ok(copies
-                        .newest()
-                        .and_then(|it| copies.stops_of(&view, it).for_namesake()));
+                    // It was deleted at least so long ago.
+                    let age = view.guests.get(&id).map(|it| it.written.elapsed());
+                    if new.replaces.is_none()
+                        && age.is_some_and(|it| answers.reach_back_less_than(it))
+                    {
+                        return Ok(Some(Stops::of_forgotten_namesake()));
+                    }
+                    let stops = copies.newest().map(|it| copies.stops_of(&view, it));
+                    return Ok(stops.and_then(Stops::for_namesake));
                 }
             }
         }

@@ -87,6 +87,7 @@ impl Copies<'_> {
         let is_last = newest.generation >= generation
             && self.vouch_for(newest)
             && !self.dispute(newest)
+            && !self.0.get(&*newest.host).is_some_and(|own| own.may_have_halted)
             && !view.ignores_stops(&newest.host);
         let mut stops = Stops { is_in_doubt: !is_last, ..self.stops_of(view, newest) };
         // A stop that one of them lacks may have ended. If not, the hold of doubt stands for it.

@@ -358,8 +358,11 @@ impl Controller {
         };
         let mut answers = stream::iter(peers).map(ask).buffered(HOSTS_AT_ONCE);
         while let Some((host, mut answer)) = answers.next().await {
-            if answer.as_mut().is_ok_and(|it| std::mem::take(&mut it.are_stops_unread)) {
-                survey.silent_keepers.insert(host.clone());
+            if let Ok(traces) = &mut answer {
+                // Neither says anything of this guest.
+                traces.stops_kept_for = None;
+                let is_unread = std::mem::take(&mut traces.are_stops_unread);
+                survey.silent_keepers.extend(is_unread.then(|| host.clone()));
             }
             let is_blank = |it: &Traces| Traces { stops: None, ..it.clone() } == Traces::default();
             survey.blank.extend(answer.as_ref().is_ok_and(is_blank).then(|| host.clone()));

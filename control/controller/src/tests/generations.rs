@@ -58,7 +58,10 @@ impl Fleet {
             stops,
             may_lack_leases: false,
         };
-        let kept = Traces { stops: Some(KeptStops { copy, is_fresh: true }), ..Traces::default() };
+        let kept = Traces {
+            stops: Some(KeptStops { copy, is_fresh: true, may_have_halted: false }),
+            ..Traces::default()
+        };
         let traces = ["c", "d"].map(|it| (it.into(), kept.clone())).into();
         let off = ["a"].into_iter().chain(is_b_off.then_some("b")).map(String::from).collect();
         let survey = Survey { traces, off, ..Survey::default() };

@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::HaltNote;
+use stillpoint_machine::{HaltNote, lines};
 use stillpoint_runstate::{Epoch, State};
 
 use super::thread;
@@ -62,7 +62,7 @@ fn write(folder: &Path, name: &str, note: &HaltNote) -> io::Result<Epoch> {
     let draft = folder.join(format!("{name}.draft"));
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-    file.write_all(&serde_json::to_vec(note)?)?;
+    file.write_all(&lines::to_file(note)?)?;
     file.sync_all()?;
     fs::rename(draft, folder.join(name))?;
     File::open(folder)?.sync_all().map(|()| note.stops.epoch)

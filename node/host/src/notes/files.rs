@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stillpoint_api::{Code, Problem, Result, Span};
+use stillpoint_machine::lines::{self, Flaw, Head};
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
-use super::lines::{self, Flaw, Head};
 use super::{Notes, log};
 use crate::health::Ailment;
 use crate::runtime_files::RuntimeFiles;
@@ -90,11 +90,7 @@ pub async fn load(disk: &dyn Disk, memory: &RuntimeFiles) -> Result<(Notes, Note
 }
 
 fn recall(memory: &RuntimeFiles) -> io::Result<Option<Stored<Notes>>> {
-    let Some(file) = memory.read_bytes(FILE)? else { return Ok(None) };
-    match lines::read(&file) {
-        (_, None) => Ok(Some(serde_json::from_slice(&file)?)),
-        _ => Err(io::Error::other("they are damaged")),
-    }
+    Ok(memory.read_bytes(FILE)?.map(|file| lines::from_file(&file)).transpose()?)
 }
 
 /// None if there is no file. Of a flawed one, it returns what is left.

@@ -3,8 +3,7 @@
 //! Each line has all the notes, but leaves out the signed record unless that has changed.
 
 use serde_json::Value;
-
-use super::lines::{self, Flaw};
+use stillpoint_machine::lines::{self, Flaw};
 
 /// Begins a line whose record is an earlier line's.
 const SAME_RECORD: &[u8] = br#"{"has_same_record":true,"#;

@@ -374,6 +374,7 @@ impl Host {
             recovered_by: record.recovered_by,
             claimed_by: record.claim.map(|claim| claim.request_id),
             are_stops_unread: stops.is_err(),
+            stops_kept_for: self.stops_kept_for().filter(|_| stops == Ok(None)),
             stops: stops.unwrap_or_default(),
         })
     }

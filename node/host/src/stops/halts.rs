@@ -1,17 +1,18 @@
 //! Which VMs are off, also by the notes that supervisors leave of stops which no daemon has seen.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_handoff::GuestId;
-use stillpoint_machine::HaltNote;
-use stillpoint_protocol::StopsCopy;
+use stillpoint_machine::{HaltNote, lines};
+use stillpoint_protocol::KeptStops;
 use tokio::time::timeout;
+use tracing::warn;
 
 use crate::Host;
 
-const MAX_BYTES: usize = 16 << 20;
 /// Within the time for which a controller waits.
 const PATIENCE: Duration = Duration::from_millis(1500);
 
@@ -28,16 +29,29 @@ impl Host {
         vms
     }
 
-    pub(super) async fn add_unseen_halt(&self, copy: &mut StopsCopy) {
+    pub(super) async fn add_unseen_halt(&self, kept: &mut KeptStops) {
+        let KeptStops { copy, is_fresh, may_have_halted } = kept;
         if copy.host != self.config.name || self.vms().is_none() {
             return;
         }
         let name = HaltNote::file_of(copy.guest);
-        if let Ok(Ok(bytes)) = timeout(PATIENCE, self.disk.read(&name, 0, MAX_BYTES)).await
-            && let Ok(HaltNote { generation, stops }) = serde_json::from_slice(&bytes)
-            && generation == copy.generation
-            && stops.epoch > copy.stops.epoch
-        {
+        let file = match timeout(PATIENCE, self.disk.read(&name, 0, usize::MAX)).await {
+            Ok(Ok(file)) => file,
+            Ok(Err(it)) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return;
+            }
+            // A host that has stayed up has most likely seen all, and its disk is not to hold up each restart.
+            _ => {
+                *may_have_halted = !*is_fresh;
+                return;
+            }
+        };
+        let Ok(HaltNote { generation, stops }) = lines::from_file(&file) else {
+            warn!(file = self.disk.path(&name), "the note of a VM's own stop is damaged");
+            *may_have_halted = true;
+            return;
+        };
+        if generation == copy.generation && stops.epoch > copy.stops.epoch {
             let is_in_doubt = std::mem::replace(&mut copy.stops, stops).is_in_doubt;
             copy.stops.is_in_doubt = is_in_doubt;
         }

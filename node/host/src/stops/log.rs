@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stillpoint_machine::lines::{self, Flaw, Head};
 use tokio::time::Instant;
-
-use crate::notes::lines::{self, Flaw, Head};
 
 /// The file begins anew once its further lines outweigh the first by this much.
 const SLACK_BYTES: usize = 64 << 10;

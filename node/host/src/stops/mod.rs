@@ -52,6 +52,12 @@ fn room_for(copies: usize) -> usize {
     copies + copies / 2 + 32
 }
 
+fn may_be_durable() -> Problem {
+    Problem::unreachable(
+        "the command has acted, but too few hosts answer to tell whether it is durable; repeat the call",
+    )
+}
+
 pub struct Copies {
     /// Never locked together with the registry.
     state: Mutex<(Shelf, Outbox)>,
@@ -156,10 +162,7 @@ impl Host {
             let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
             let vouched = copy.and_then(|it| it.reading_stops.vouch(request, *epoch, is_copied));
             if vouched.is_none() && !is_copied && self.may_get_copied(guest) {
-                return Err(Problem::unreachable(
-                    "the stop was made, but too few hosts answer to tell whether it is durable; \
-                     repeat the call",
-                ));
+                return Err(may_be_durable());
             }
             *durable = Some(vouched.unwrap_or(is_copied));
         } else if let Command::Pause { ttl: Some(ttl), .. } = command
@@ -168,12 +171,12 @@ impl Host {
         {
             // Its caller is to have most of its time.
             let deadline = deadline.min(Instant::now() + COPY_WITHIN.min(*ttl / 2));
-            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await;
+            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await?;
         } else if command.is_drastic()
             || reminds_of(request).is_some()
             || self.stops.state.lock().0.copy_of(guest).is_some_and(ends_one)
         {
-            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await;
+            *durable = self.copy_or_deny(guest, request, *epoch, seen, deadline).await?;
             let uncopied = &mut self.stops.state.lock().1.uncopied;
             match is_a_daemons && durable.is_some() {
                 true => uncopied.insert((guest, *delivery)),
@@ -195,13 +198,21 @@ impl Host {
         stamp: Epoch,
         seen: Option<Seen>,
         deadline: Instant,
-    ) -> Option<bool> {
+    ) -> Result<Option<bool>> {
         let copy = self.registry.lock().addressee(guest).cloned();
         let is_copied = self.copy_seen_stops(guest, seen, deadline).await;
         // A withdrawal is repeated to learn whether all that the guest has now is copied.
         let copy = copy.filter(|_| request.command != Command::Withdraw);
         let vouched = copy.and_then(|it| it.reading_stops.vouch(request, stamp, is_copied));
-        (!vouched.unwrap_or(is_copied) && !self.keeps_alone(guest)).then_some(false)
+        // With these commands, an earlier stamp proves a repeat.
+        let has_own_stamp = matches!(
+            request.command,
+            Command::Pause { .. } | Command::Resume { .. } | Command::Wake { .. }
+        );
+        if has_own_stamp && vouched.is_none() && !is_copied && self.may_get_copied(guest) {
+            return Err(may_be_durable());
+        }
+        Ok((!vouched.unwrap_or(is_copied) && !self.keeps_alone(guest)).then_some(false))
     }
 
     /// For a refusal that may have ended a hold. It cannot say that it is not durable.

@@ -68,7 +68,7 @@ pub struct Item {
 impl Item {
     fn new(copy: StopsCopy) -> Self {
         Self {
-            kept: KeptStops { copy, is_fresh: true },
+            kept: KeptStops { copy, is_fresh: true, may_have_halted: false },
             former: BTreeSet::new(),
             is_busy: false,
             marked: None,
@@ -147,6 +147,8 @@ pub struct Shelf {
     pub addresses: BTreeMap<String, String>,
     /// It has what the disk had.
     pub is_whole: bool,
+    /// The disk had no sound file.
+    began_empty: bool,
     /// When a guest's stops last changed again before they had come to rest.
     stormy_at: Option<Instant>,
     /// No copy of this host's has former hosts, so no call need look for them.
@@ -337,7 +339,7 @@ impl Shelf {
     }
 
     pub fn is_current(&self, guest: GuestId, state: &State, may_lack_leases: bool) -> bool {
-        let Some(Item { kept: KeptStops { copy, is_fresh }, taken_at, .. }) =
+        let Some(Item { kept: KeptStops { copy, is_fresh, .. }, taken_at, .. }) =
             self.items.get(&guest)
         else {
             return false;
@@ -374,7 +376,7 @@ impl Shelf {
         let generation = state.generation;
         let last = self.items.get(&guest).filter(|last| last.kept.copy.generation == generation);
         // A new edition is always written, so that the next daemon can pass every copy that was sent.
-        let edition = last.map_or(0, |Item { kept: KeptStops { copy, is_fresh }, .. }| {
+        let edition = last.map_or(0, |Item { kept: KeptStops { copy, is_fresh, .. }, .. }| {
             copy.edition + u64::from(!is_fresh || copy.stops.epoch >= state.epoch)
         });
         let kept_by = self.kept_by(host);
@@ -511,7 +513,7 @@ impl Shelf {
         if self.neighbours.is_empty() {
             self.set_neighbours(host, disk.neighbours);
         }
-        self.is_whole = true;
+        (self.is_whole, self.began_empty) = (true, disk.began_empty);
         self.edition += 1;
     }
 }
@@ -567,6 +569,11 @@ impl Host {
         shelf.is_whole.then(|| shelf.items.keys().copied().collect()).ok_or_else(unread)
     }
 
+    /// None if it may have copies from before this daemon.
+    pub(crate) fn stops_kept_for(&self) -> Option<Duration> {
+        self.stops.state.lock().0.began_empty.then(|| self.started.elapsed())
+    }
+
     /// Fails if it has no copy in memory, and has yet to read its disk.
     pub(crate) async fn kept_stops(&self, guest: GuestId) -> Result<Option<KeptStops>> {
         let _ = timeout(READ_PATIENCE, self.stops.until(|it| it.0.is_whole.then_some(()))).await;
@@ -578,7 +585,7 @@ impl Host {
                 None => return Err(Problem::unsent("it has not read its copies of stops")),
             }
         };
-        self.add_unseen_halt(&mut kept.copy).await;
+        self.add_unseen_halt(&mut kept).await;
         Ok(Some(kept))
     }
 
@@ -655,11 +662,12 @@ impl Host {
         };
         let explain = |cause| format!("it cannot read {}: {cause}", self.disk.path(FILE));
         self.diagnose(Ailment::Records(FILE), file.as_ref().map(drop).map_err(explain));
-        let Some(file) = file.ok()? else { return Some(Shelf::default()) };
+        let empty = || Shelf { began_empty: true, ..Shelf::default() };
+        let Some(file) = file.ok()? else { return Some(empty()) };
         Some(Shelf::parse(&file).unwrap_or_else(|error| {
             warn!(%error, "the disk's copies of guests' stops are damaged");
             self.report_damage(FILE);
-            Shelf::default()
+            empty()
         }))
     }
 }

@@ -26,7 +26,6 @@ fn a_last_copy_outlives_a_recovery_whose_guest_dies_before_its_first_step() {
 }
 
 #[test]
-#[should_panic(expected = "it says lost, although a copy is saved")]
 fn a_move_whose_source_dies_after_a_lifted_seal_does_not_say_lost_beside_a_saved_copy() {
     play(|scene| async move {
         let (id, reached) = scene.hold_at(Step::Verified, move_to(B)).await;

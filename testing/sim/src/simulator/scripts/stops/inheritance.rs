@@ -194,3 +194,23 @@ fn no_repeat_takes_back_that_its_command_was_durable() {
         scene.until_h(|it| it.state == GuestState::Running).await;
     });
 }
+
+#[test]
+fn a_later_host_does_not_deny_that_a_timed_pause_or_its_resume_was_durable() {
+    play(|scene| async move {
+        let scene = scene.with_h().await;
+        let resume = Command::Resume { epoch: stamp(scene.tell_h("lease", lease()).await) };
+        scene.tell_h("resume", resume.clone()).await.unwrap();
+        let id = scene.start(NewMigration { guest: "h".into(), ..move_to(C) }).await;
+        assert_eq!(scene.end_of(&id).await.1, Landed::Destination);
+        for host in [A, B] {
+            scene.cut(Some(C), Some(host), ms(6000)).await;
+        }
+        assert!(scene.tell_h("later", lease()).await.unwrap().is_uncopied());
+        for (id, command) in [("lease", lease()), ("resume", resume)] {
+            let repeat = scene.tell_h(id, command).await;
+            assert!(!repeat.as_ref().is_ok_and(Answer::is_uncopied), "{repeat:?}");
+        }
+        scene.until_h(|it| it.state == GuestState::Running).await;
+    });
+}

@@ -142,7 +142,6 @@ fn a_deletion_outlives_the_disks_of_the_ledger_and_its_host() {
 }
 
 #[test]
-#[should_panic(expected = "the repeat has stopped the namesake")]
 fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost_its_disk() {
     play(|scene| async move {
         let scene = scene.with_h().await;
@@ -155,6 +154,9 @@ fn a_repeat_by_name_does_not_act_on_a_later_guest_although_every_keeper_has_lost
         scene.make_h_on(C).await.unwrap();
         let repeat = scene.tell_h("stop", Command::Suspend).await;
         assert!(repeat.is_err(), "the repeat has stopped the namesake");
+        let seen_epoch = Some(scene.until_h(|_| true).await.epoch);
+        let new = CommandCall { seen_epoch, ..CommandCall::new("new", Command::Reboot) };
+        scene.call_h(CONTROLLER, GuestCall::Command(new)).await.unwrap();
     });
 }
 

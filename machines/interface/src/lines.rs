@@ -3,7 +3,8 @@
 //! A checksum is the last field of its object, so that earlier releases can read these files too. That
 //! of a further line depends on the first line's, so a line that went to another file shows as damage.
 
-use serde::de::IgnoredAny;
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use twox_hash::XxHash3_64;
 
 const KEY: &[u8] = br#","sum":""#;
@@ -20,6 +21,7 @@ pub fn first(object: &[u8]) -> (Vec<u8>, Head) {
     (line, Head(sum))
 }
 
+/// A line to append to the file that begins with `head`.
 pub fn further(object: &[u8], head: Head) -> Vec<u8> {
     summed(object, head).0
 }
@@ -37,10 +39,12 @@ fn split(line: &[u8]) -> Option<(&[u8], u64)> {
     Some((rest.strip_suffix(KEY)?, u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok()?))
 }
 
+/// What is wrong with a file, the worst last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Flaw {
     /// Its last line is incomplete, as a power cut leaves one on which nobody has counted.
     Torn,
+    /// Anything else.
     Damaged,
 }
 
@@ -71,6 +75,19 @@ pub fn read(file: &[u8]) -> (Vec<&[u8]>, Option<Flaw>) {
         flaw = flaw.max(Some(if is_torn { Flaw::Torn } else { Flaw::Damaged }));
     }
     (sound, flaw)
+}
+
+/// A file of one line.
+pub fn to_file(record: &impl Serialize) -> serde_json::Result<Vec<u8>> {
+    Ok(first(&serde_json::to_vec(record)?).0)
+}
+
+/// Reads such a file.
+pub fn from_file<T: DeserializeOwned>(file: &[u8]) -> serde_json::Result<T> {
+    match read(file) {
+        (_, None) => serde_json::from_slice(file),
+        _ => Err(serde::de::Error::custom("the file is damaged")),
+    }
 }
 
 #[cfg(test)]
