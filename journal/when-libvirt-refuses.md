@@ -16,7 +16,7 @@ An undone import has no way back but theirs. After 3 s of refusals it ends our c
 
 ## What still has no deadline
 
-Only libvirt has its QEMU's monitor. While libvirtd is down, nobody can resume a domain that the stream has stopped, or learn whether it has run. The daemon logs the cause and waits.
+Only libvirt has its QEMU's monitor. While libvirtd is down, nobody can resume a domain that the stream has stopped, or learn whether it has run. The daemon logs the cause and waits, and after 10 s its host has the problem `libvirt_stuck`.
 A timer in the supervisor would not help for the same reason.
 
 A `virsh suspend` of a domain that the stream has stopped succeeds, and leaves no event and no other reason. So our resume still undoes it.

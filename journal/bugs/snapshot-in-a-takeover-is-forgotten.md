@@ -24,10 +24,10 @@ A transient domain gets such a one too. Where the rules would doubt our copy, th
 
 **Cost.** The model has neither snapshots nor saves.
 
-- If libvirtd is down at `Forget`, and our daemon restarts before it is back, the barred definition stays. An export is then refused until it is removed.
 - A `virsh start` meanwhile gets as far as QEMU's arguments, so libvirt may change the owner of the files.
 - An export whose daemon restarts, and whose domain gets a snapshot and dies before it has run, ends a copy that was whole. Its disks are right.
 
-**Left.** A snapshot between our reading and our writing of the definition is mended by a second look, so the QEMU would have to die within the same few milliseconds.
+**The bar is now a device.** An option can only be added by writing the whole definition, which overwrote a snapshot that came after our reading of it. A second look mended that only if the QEMU still lived.
+libvirt attaches and detaches a device under its own lock. An `evdev` input needs no address and no controller, so the definition is the same afterwards. `an_import_never_writes_a_whole_definition` shows it.
 
 **Tests.** `a_new_image_stays_the_domains_although_its_qemu_dies_in_the_handoff` and `a_transient_domain_stays_so_and_leaves_no_copy_on_an_image_that_has_become_a_base`.

@@ -8,4 +8,4 @@
 
 **Test.** `memory_is_dropped_once_libvirt_has_written_its_disks`.
 
-**Cost.** One `statx` for each image in an export's pause. A block device or an image with bitmaps shows nothing, so such a copy stays paused, and the message warns of it. A VM that still has a supervisor of 0.6.0 gets only the first rule.
+**Cost.** One `statx` for each image in an export's pause. A block device or an image with bitmaps shows nothing, so such a copy stays paused, and the message warns of it. For a supervisor of 0.6.0 the daemon notes the times just after the stream, and leaves a VM with newer disks to libvirt. If it dies before that, the copy is doubted as before.

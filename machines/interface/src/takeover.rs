@@ -38,6 +38,9 @@ pub struct Look {
     pub ours: Ours,
     /// Why its stream has failed, if it has.
     pub failure: Option<String>,
+    /// Whether [`Takeover::doubt`] looks at the disks, as that of release 0.6.0 does not.
+    #[serde(default)]
+    pub minds_disks: bool,
 }
 
 /// The supervisor keeps all that these calls change, so any daemon may go on.

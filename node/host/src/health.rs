@@ -97,6 +97,8 @@ pub trait Platform: Send + Sync {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Ailment {
     Disk,
+    /// A handoff with it cannot go on.
+    Libvirt,
     LocalFolder,
     RuntimeFolder,
     /// This file of records is damaged, or cannot be read.
@@ -110,6 +112,7 @@ impl Ailment {
     fn code(self) -> &'static str {
         match self {
             Self::Disk => "disk_failing",
+            Self::Libvirt => "libvirt_stuck",
             Self::LocalFolder => "local_folder_failing",
             Self::RuntimeFolder => "runtime_folder_failing",
             Self::Records(_) => "records_damaged",

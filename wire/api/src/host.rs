@@ -110,7 +110,7 @@ pub struct Uncordon {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct HostProblem {
     /// `disk_failing`, `cannot_save`, `cannot_start_guests`, `few_threads`, `few_files`,
-    /// `runtime_folder_failing`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
+    /// `runtime_folder_failing`, `libvirt_stuck`, `no_controller`, `shutdown_due`, `second_machine`, `second_copy`,
     /// `local_folder_failing`, `records_damaged`, `damaged_copy`, `bridge_down`, `vm_unplugged`, `qemu_unusable`, `unreachable`, `being_fenced`,
     /// `write_log_missed`, `switch_broken` or `not_cut`. Later versions may add others.
     pub code: String,

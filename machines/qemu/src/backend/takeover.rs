@@ -134,7 +134,7 @@ impl Backend {
             _ => Ours::Owner,
         };
         let loaded = self.shared.board.lock().loaded.clone();
-        Ok(Look { ours, failure: loaded.and_then(Result::err) })
+        Ok(Look { ours, failure: loaded.and_then(Result::err), minds_disks: true })
     }
 
     /// Under a pause, if that has a `holder`. Memory that is older than its disks would damage them,

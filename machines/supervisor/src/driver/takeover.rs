@@ -30,7 +30,7 @@ impl Takeover for ProcessMachine {
         let look = match self.take_step(TakeoverCall::Look, None).await {
             Ok(Reply::Takeover(look)) => look,
             Ok(_) => return Err(misfit()),
-            Err(MachineError::Gone) => Look { ours: Ours::Gone, failure: None },
+            Err(MachineError::Gone) => Look { ours: Ours::Gone, failure: None, minds_disks: true },
             Err(cause) => return Err(cause),
         };
         if look.ours == Ours::Gone {

@@ -17,12 +17,22 @@ pub async fn can_boot(libvirt: &mut Libvirt, domain: &Domain) -> Result<bool> {
 
 impl Driver {
     pub(super) async fn bar_definition(&mut self) -> Result<()> {
+        let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
+        if libvirt.definition(domain).await?.is_some() {
+            return Ok(libvirt.attach(domain, bar::DEVICE).await?);
+        }
         self.redefine(bar::add).await?;
         self.catch_up().await
     }
 
     pub(super) async fn lift_bar(&mut self) -> Result<()> {
-        self.redefine(bar::lift).await
+        let (libvirt, Stored { domain, .. }) = self.libvirt().await?;
+        match libvirt.definition(domain).await? {
+            Some(defined) if bar::can_be_detached(&defined.xml).map_err(failed)? => {
+                Ok(libvirt.detach(domain, bar::DEVICE).await?)
+            }
+            _ => self.redefine(bar::lift).await,
+        }
     }
 
     pub(super) async fn finish_definition(&mut self, autostart: bool) -> Result<()> {

@@ -22,6 +22,7 @@ use super::record::{Course, Setback, Stored};
 use super::{Turn, failed};
 use crate::copy::GuestCopy;
 use crate::event_log::for_caller;
+use crate::health::Ailment;
 use crate::{Host, problem_of};
 
 /// The guest may be stopped meanwhile.
@@ -29,6 +30,7 @@ const LOOK_AGAIN: Duration = Duration::from_millis(3);
 const TRY_AGAIN: Duration = Duration::from_millis(100);
 /// Another's locks on the images may be slow to go.
 const THEIRS_OBEYS_WITHIN: Duration = Duration::from_secs(3);
+const GOES_ON_WITHIN: Duration = Duration::from_secs(10);
 const END_SEEN_WITHIN: Duration = Duration::from_secs(5);
 const OURS_ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
@@ -61,8 +63,10 @@ pub struct Driver {
     refusal: Option<(Instant, String)>,
     /// One that has no images does not show that.
     pub(super) has_locked_theirs: bool,
-    /// What has last kept the handoff from going on.
-    hindrance: Option<String>,
+    /// Since when the handoff has not gone on, and the latest cause.
+    hindrance: Option<(Instant, String)>,
+    /// Our copy's supervisor does not look whether its disks have been written.
+    pub(super) is_ours_unwary: bool,
     _turn: Turn,
 }
 
@@ -87,6 +91,7 @@ impl Driver {
             refusal: None,
             has_locked_theirs: false,
             hindrance: None,
+            is_ours_unwary: false,
             stored,
             course,
             _turn: turn,
@@ -96,17 +101,17 @@ impl Driver {
     /// It goes on if the caller leaves.
     pub async fn begin(
         host: Arc<Host>,
-        stored: Stored,
+        record: (Stored, Course),
         task: Task,
         libvirt: Libvirt,
         turn: Turn,
     ) -> Result<()> {
         let ours = if let Task::Export(it) = &task { Some(it.copy.clone()) } else { None };
-        let mut this = Self::after_restart(host, (stored, Course::default()), ours, turn);
+        let mut this = Self::after_restart(host, record, ours, turn);
         (this.task, this.libvirt, this.watch) = (task, Some(libvirt), Watch::Begun);
         (this.may_have_stray, this.failure) = (false, None);
         let whole = async move {
-            if let Err(cause) = this.host.begin_handoff(&this.stored).await {
+            if let Err(cause) = this.host.begin_handoff(&this.stored, &this.course).await {
                 this.call_off(format!("the host cannot write its record: {cause}"));
                 // Nothing has been done, and a disk that fails would keep the guest shut.
                 this.host.update(|registry| registry.with_libvirt = None);
@@ -138,11 +143,12 @@ impl Driver {
                 Err(problem) => Err(problem),
             };
             match outcome {
-                Ok(()) => self.hindrance = None,
+                Ok(()) => self.note_progress(),
                 Err(problem) if self.is_new_hindrance(&problem) => {}
                 Err(_) => sleep(TRY_AGAIN).await,
             }
         };
+        self.note_progress();
         if self.stored.is_import() && self.stored.is_listed && !self.course.is_over {
             // Until then it would refuse the domain's name to an export.
             let _ = self.until_libvirt_sees_its_end().await;
@@ -155,12 +161,23 @@ impl Driver {
     }
 
     fn is_new_hindrance(&mut self, problem: &Problem) -> bool {
-        let is_new = self.hindrance.as_ref() != Some(&problem.detail);
+        let guest = &self.stored.guest.name;
+        let (since, last) = self.hindrance.get_or_insert((Instant::now(), String::new()));
+        if since.elapsed() > GOES_ON_WITHIN {
+            let cause = format!("{guest} takes no commands, and may be stopped: {problem}");
+            self.host.diagnose(Ailment::Libvirt, Err(cause));
+        }
+        let is_new = std::mem::replace(last, problem.detail.clone()) != problem.detail;
         if is_new {
-            warn!(guest = self.stored.guest.name, %problem, "the handoff with libvirt is held up");
-            self.hindrance = Some(problem.detail.clone());
+            warn!(guest, %problem, "the handoff with libvirt is held up");
         }
         is_new
+    }
+
+    fn note_progress(&mut self) {
+        if self.hindrance.take().is_some() {
+            self.host.diagnose(Ailment::Libvirt, Ok(()));
+        }
     }
 
     /// It keeps the turn, or it could remove the definition of a later handoff.
@@ -309,7 +326,8 @@ impl Driver {
         }
         let look = timeout(OURS_ANSWERS_WITHIN, self.our_copy()?.look()).await;
         let problem = match look.map_err(|_| failed("our copy does not answer")) {
-            Ok(Ok(Look { ours, failure })) => {
+            Ok(Ok(Look { ours, failure, minds_disks })) => {
+                self.is_ours_unwary = !minds_disks;
                 let death = (ours == Ours::Gone).then(|| "our copy has ended".into());
                 self.failure = self.failure.take().or(failure).or(death);
                 return Ok(ours);
@@ -333,6 +351,7 @@ impl Driver {
     }
 
     async fn look_at_domain(&mut self, theirs: Theirs) -> Result<Domain> {
+        let was_migrated = self.course.was_migrated;
         let may_be_fresh = !self.has_locked_theirs && self.watch != Watch::Resumed;
         let (libvirt, stored) = self.libvirt().await?;
         let (domain, is_import) = (&stored.domain, stored.is_import());
@@ -354,6 +373,7 @@ impl Driver {
             None | Some(Power::Off) => State::Off,
             Some(Power::Running) => State::Running,
             Some(Power::Stopped) if is_import => State::Stopped,
+            Some(Power::Migrated) if is_import && !was_migrated => State::Stopped,
             Some(_) if stream == Stream::Active => State::Paused,
             // Only a resume or our own step gives it its images.
             Some(power) => match libvirt.has_its_images(domain).await? {

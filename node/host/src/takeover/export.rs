@@ -179,6 +179,8 @@ impl Host {
             Ok(())
         })?;
         let task = Task::Export(Departure { copy, incoming: written.incoming, _no_captures });
-        Driver::begin(self.shared(), stored, task, libvirt, turn).await.map(|()| answer)
+        Driver::begin(self.shared(), (stored, Default::default()), task, libvirt, turn)
+            .await
+            .map(|()| answer)
     }
 }

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use super::driver::{Driver, Task};
 use super::libvirt::{Domain, Libvirt, Power, awaits_reboot};
 use super::process::Process;
-use super::record::Stored;
+use super::record::{Course, Stored};
 use super::{failed, rpc};
 use crate::Host;
 use crate::lifecycle::Reservation;
@@ -185,7 +185,7 @@ impl Host {
         setting: &Setting<'_>,
     ) -> Result<()> {
         match libvirt.power(domain).await? {
-            Some(Power::Running | Power::PausedByUser) => {}
+            Some(Power::Running | Power::PausedByUser | Power::Migrated) => {}
             Some(Power::Off) | None => return Err(failed("it is shut off; import its XML")),
             Some(_) => {
                 return Err(failed("it neither runs nor has been paused by a user; resume it"));
@@ -269,6 +269,7 @@ impl Host {
         let ((process, theirs, translator), definition) =
             (found.zip(shown.definition).filter(|_| is_same))
                 .ok_or_else(|| failed("the domain has just been changed; try again"))?;
+        let was_migrated = libvirt.power(&domain).await? == Some(Power::Migrated);
         let stored = Stored {
             record: Record { direction: Direction::Import, is_committed: false, runs: false },
             guest: reservation.1.guest.clone(),
@@ -285,6 +286,7 @@ impl Host {
         self.update(|registry| registry.with_libvirt = Some(stored.report()));
         drop(reservation);
         let task = Task::Import(Arrival { origin, theirs, translator, definition }.into());
-        Driver::begin(self.shared(), stored, task, libvirt, turn).await
+        let course = Course { was_migrated, ..Course::default() };
+        Driver::begin(self.shared(), (stored, course), task, libvirt, turn).await
     }
 }

@@ -37,6 +37,8 @@ const AUTH_LIST: Procedure = remote(66);
 const AUTH_POLKIT: Procedure = remote(70);
 const XML_TO_NATIVE: Procedure = remote(136);
 const IS_PERSISTENT: Procedure = remote(151);
+const ATTACH_DEVICE: Procedure = remote(160);
+const DETACH_DEVICE: Procedure = remote(161);
 const GET_JOB_INFO: Procedure = remote(163);
 const HAS_MANAGED_SAVE: Procedure = remote(183);
 const SNAPSHOT_CREATE_XML: Procedure = remote(185);
@@ -56,6 +58,7 @@ const MONITOR_COMMAND: Procedure = Procedure(0x2000_8087, 1);
 const MONITOR_COMMAND_WITH_FILES: Procedure = Procedure(0x2000_8087, 7);
 
 const NO_DOMAIN: u32 = 42;
+const ONLY_DEFINITION: u32 = 2;
 /// Of an element that no domain has, so that its removal is an event and no more.
 const BARRIER: &str = "urn:stillpoint:barrier";
 
@@ -105,8 +108,10 @@ pub struct Definition {
 pub enum Power {
     Running,
     PausedByUser,
-    /// After a stream. libvirt knows no reason, or says "migrating" if it was down as that ended.
+    /// After a stream, for which libvirt knows no reason.
     Stopped,
+    /// The same if libvirt was down as that ended. But also one that was saved or moved in a pause.
+    Migrated,
     /// Asleep, crashed, on its way up or down, or paused for a fault or a job of libvirt's.
     Other,
     Off,
@@ -191,7 +196,8 @@ impl Libvirt {
         let Some(mut state) = unless_absent(state)? else { return Ok(None) };
         Ok(Some(match (state.number()?, state.number()?) {
             (1, _) => Power::Running,
-            (3, 0 | 2) => Power::Stopped,
+            (3, 0) => Power::Stopped,
+            (3, 2) => Power::Migrated,
             (3, 1) => Power::PausedByUser,
             (5, _) => Power::Off,
             _ => Power::Other,
@@ -269,6 +275,18 @@ impl Libvirt {
 
     pub async fn define(&mut self, xml: &str) -> Result<()> {
         self.call(DEFINE_XML, Arguments::default().text(xml)).await.map(drop)
+    }
+
+    pub async fn attach(&mut self, domain: &Domain, device: &str) -> Result<()> {
+        self.call(ATTACH_DEVICE, domain.arguments().text(device).number(ONLY_DEFINITION))
+            .await
+            .map(drop)
+    }
+
+    pub async fn detach(&mut self, domain: &Domain, device: &str) -> Result<()> {
+        self.call(DETACH_DEVICE, domain.arguments().text(device).number(ONLY_DEFINITION))
+            .await
+            .map(drop)
     }
 
     pub async fn set_autostart(&mut self, domain: &Domain, is_on: bool) -> Result<()> {

@@ -5,6 +5,7 @@
 //! with `libvirt` by `rpc`, and with the kernel about libvirt's `process`. Meanwhile the domain's
 //! `definition` cannot boot.
 
+mod dates;
 mod definition;
 mod driver;
 mod export;
@@ -79,12 +80,13 @@ pub async fn unfinished(
 }
 
 impl Host {
-    async fn begin_handoff(&self, stored: &Stored) -> io::Result<()> {
+    async fn begin_handoff(&self, stored: &Stored, course: &Course) -> io::Result<()> {
         if Stored::read(&*self.disk).await?.is_some() {
             return Err(io::Error::other("it has an earlier one; restart its daemon"));
         }
+        self.runtime_files.remove(dates::FILE);
         self.sign_handoff()?;
-        let written = stored.write(&*self.disk, &Course::default()).await;
+        let written = stored.write(&*self.disk, course).await;
         if written.is_err() {
             let _ = self.remove_handoff().await;
         }
@@ -97,6 +99,7 @@ impl Host {
 
     async fn remove_handoff(&self) -> io::Result<()> {
         Stored::remove(&*self.disk).await?;
+        self.runtime_files.remove(dates::FILE);
         let _ = sign_of_handoff(self.config.platform.as_deref()).map(std::fs::remove_file);
         Ok(())
     }

@@ -41,6 +41,8 @@ pub struct Stored {
 #[serde(default)]
 pub struct Course {
     pub setback: Option<Setback>,
+    /// The domain was [`Migrated`](super::libvirt::Power::Migrated) before the import began.
+    pub was_migrated: bool,
     /// Stillpoint has the guest, and only the barred definition has yet to go.
     pub is_over: bool,
     /// Those of their QEMU's own migrations, which an import's stream replaces.

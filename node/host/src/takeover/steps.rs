@@ -131,6 +131,9 @@ impl Driver {
         let is_export = !self.stored.is_import();
         let is_ours_current = match step {
             Step::List if !self.stored.record.is_committed => false,
+            Step::DoubtOurs if is_export && self.have_disks_been_written().await => {
+                return Ok(Some(self.remains().await?.unwrap_or(Setback::Ended)));
+            }
             Step::DoubtOurs if is_export => false,
             Step::Forget if is_export && view.is_listed && view.ours == Ours::Gone => false,
             Step::StartOurs { .. } if is_export => true,
@@ -237,7 +240,9 @@ impl Driver {
             return Err(failed("it was paused or resumed meanwhile"));
         }
         let within = self.start_clock();
-        self.in_time(self.our_copy()?.seal_and_send(stream, within)).await
+        self.in_time(self.our_copy()?.seal_and_send(stream, within)).await?;
+        self.note_dates().await;
+        Ok(())
     }
 
     /// If this machine has been down, the guest may have been started elsewhere. So the ledger lets

@@ -280,3 +280,15 @@ async fn a_disk_that_ends_within_a_page_stops_no_vm() {
     rig.lab.cli("guest export --live g").await.done();
     assert_eq!(rig.await_work().await.boots, 2);
 }
+
+/// A definition that was read and written again could overwrite a snapshot's new image.
+#[tokio::test]
+async fn an_import_never_writes_a_whole_definition() {
+    let Some(rig) = Rig::start().await else { return };
+    sh(
+        "virt-admin daemon-log-outputs 1:file:/run/calls; virt-admin daemon-log-filters '1:libvirt.domain 4:*'",
+    );
+    rig.boot(PLAIN).await;
+    rig.import("").await.done();
+    assert_eq!(sh("grep -c 'virDomainDefineXML.*conn=' /run/calls").trim(), "1");
+}
