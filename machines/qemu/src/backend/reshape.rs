@@ -3,7 +3,7 @@
 use std::io::{self, Error};
 
 use serde_json::json;
-use stillpoint_api::{Size, Vm, VmDisk, is_device};
+use stillpoint_api::{DiskFormat, Size, Vm, VmDisk, is_device};
 use stillpoint_machine::{MachineError, Result, Shape};
 use stillpoint_runstate::{Refusal, RunState, State, Tenure};
 
@@ -162,12 +162,28 @@ fn grow(qemu: &Qemu, mut qmp: Qmp, is_resized: impl Fn(&VmDisk) -> bool) -> io::
             Some(_) if drive.disk.read_only => {
                 return Err(Error::other(format!("{path} is read-only, and cannot grow")));
             }
-            Some(size) => orders.push(json!({"node-name": drive.node, "size": size.0})),
+            Some(size) => orders.push((drive, size.0, now.0, drive.file.metadata()?.len())),
             None => {}
         }
     }
-    for order in orders {
-        qmp.ask("block_resize", order)?.map_err(|cause| refused("block_resize", &cause))?;
+    for (grown, (drive, bytes, ..)) in orders.iter().enumerate() {
+        if let Err(cause) = resize(&mut qmp, drive, *bytes) {
+            // No guest has seen the new space.
+            for (drive, _, size, length) in &orders[..grown] {
+                let is_raw = drive.disk.format == DiskFormat::Raw;
+                resize(&mut qmp, drive, *if is_raw { length } else { size })?;
+            }
+            return Err(drive.blame(cause));
+        }
     }
     Ok(())
+}
+
+/// QEMU may have a raw image at a fixed size.
+fn resize(qmp: &mut Qmp, drive: &Drive, bytes: u64) -> io::Result<()> {
+    if drive.disk.format == DiskFormat::Raw {
+        return drive.file.set_len(bytes).and_then(|()| drive.file.sync_all());
+    }
+    let order = json!({"node-name": drive.node, "size": bytes});
+    qmp.ask("block_resize", order)?.map(drop).map_err(|cause| refused("block_resize", &cause))
 }

@@ -43,6 +43,16 @@ impl Checkpoints {
             let bitmap = json!({"node": node, "name": id, "granularity": CLUSTER_BYTES});
             qemu.call("block-dirty-bitmap-add", bitmap).inspect_err(|_| remove(id))?;
         }
+        // An image that QEMU had to open anew has lost its bitmaps.
+        let nodes = qemu.call("query-named-block-nodes", json!({"flat": true}))?;
+        let has = |drive: &Drive, id: &str| {
+            let node =
+                nodes.as_array().into_iter().flatten().find(|it| it["node-name"] == drive.node);
+            let bitmaps = node.and_then(|it| it["dirty-bitmaps"].as_array());
+            bitmaps.into_iter().flatten().any(|it| it["name"] == id)
+        };
+        let broken = self.0.extract_if(.., |it| !drives.iter().all(|drive| has(drive, &it.id)));
+        broken.for_each(|it| remove(&it.id));
         let built_on = self.0.extract_if(.., |it| Some(&it.id) == parent.as_ref()).next();
         let parent = parent.filter(|_| built_on.is_some());
         if let Some(built_on) = built_on {

@@ -1,7 +1,7 @@
 //! Opens or makes a VM's images and their bases, and describes them to QEMU.
 
 use std::fs::File;
-use std::io::{self, Error, ErrorKind};
+use std::io::{self, Error, ErrorKind, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileTypeExt;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use stillpoint_api::{
-    DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, birthmark, is_device,
+    DiskBus, DiskFormat, INCOMING_SUFFIX, LEAVING_SUFFIX, Size, VmDisk, birthmark, is_device,
 };
 use stillpoint_machine::PAGE_BYTES;
 use stillpoint_priority::Role;
@@ -58,12 +58,12 @@ impl Opener<'_> {
         let is_written = access_to(disk) == Access::Write;
         let usage = if is_written { Use::Write } else { Use::Read };
         let has_other_copy = locks::mark(&file, self.guest, usage)?;
+        for other in devices::overlapping(&file) {
+            locks::look(&other, self.guest, usage)?;
+        }
         match (is_written, disk.is_local()) {
             // It is judged when the stream says what the source has.
             _ if is_device(&disk.path) => {
-                for part in devices::overlapping(&file) {
-                    locks::look(&part, self.guest, usage)?;
-                }
                 self.own.editions.add(&disk.path, &file)?;
                 self.own.writable.is_undated |= is_written;
             }
@@ -166,14 +166,9 @@ pub fn set_of(file: &File) -> String {
     format!("/dev/fdset/{}", file.as_raw_fd())
 }
 
-/// QEMU's arguments for the image, its bases and its device, which `seen_as` begins. The supervisor
-/// may have it `locked`.
-pub fn arguments(
-    drive: &Drive,
-    seen_as: Option<String>,
-    locked: Option<&File>,
-) -> io::Result<Vec<String>> {
-    let Drive { disk, file, node: name, device, bases, .. } = drive;
+/// QEMU's node for the image and its bases, and any that covers it. The supervisor may have it `locked`.
+pub fn nodes(drive: &Drive, locked: Option<&File>) -> io::Result<Vec<Value>> {
+    let Drive { disk, file, node: name, bases, .. } = drive;
     let mut backing = Value::Null;
     for base in bases.iter().rev() {
         backing = node(base.opened()?, base.named.format, Access::Read, backing);
@@ -184,10 +179,14 @@ pub fn arguments(
     // For direct I/O, QEMU learns the alignment from an image's first block. If that is a hole it
     // assumes a page, and refuses an image that ends within one.
     if disk.format == DiskFormat::Raw && file.metadata()?.len() % PAGE_BYTES as u64 != 0 {
-        match disk.is_local() {
+        match drive.is_cached() {
             true => top["cache"]["direct"] = json!(false),
             false => top["discard"] = json!("ignore"),
         }
+    }
+    // QEMU would find a volume grown when it takes it back, and leave its bitmaps too short.
+    if disk.format == DiskFormat::Raw && !disk.is_local() && !drive.is_nvram() {
+        top["size"] = json!((&**file).seek(SeekFrom::End(0))?.next_multiple_of(512));
     }
     // A move has QEMU list the whole image, one slice of its tables after the other. Past 256 GiB
     // it would cut them into pages, and so wait for the disk 16 times as often.
@@ -197,28 +196,41 @@ pub fn arguments(
     {
         top["l2-cache-entry-size"] = json!(bytes.min(image::CLUSTER_BYTES));
     }
-    let (mut args, mut guests) = (Vec::new(), name.clone());
     if let Some(file) = locked {
         (top["file"]["filename"], top["file"]["locking"]) = (json!(set_of(file)), json!("off"));
         if disk.format == DiskFormat::Qcow2 {
             // Or a copy that takes the image back unasked would repair it under the other.
             top["lazy-refcounts"] = json!(false);
         }
-        args.extend(["-add-fd".into(), format!("fd={0},set={0}", file.as_raw_fd())]);
     } else if drive.is_lent() {
         top["file"]["filename"] = json!(set_of(file));
     }
-    args.extend(["-blockdev".into(), top.to_string()]);
-    if disk.read_only && disk.is_local() {
-        guests += "-read-only";
-        let cover = json!({"driver": "raw", "node-name": guests, "read-only": true, "file": name});
-        args.extend(["-blockdev".into(), cover.to_string()]);
-    }
+    let cover = (disk.read_only && disk.is_local()).then(|| {
+        let own = format!("{name}-read-only");
+        json!({"driver": "raw", "node-name": own, "read-only": true, "file": name})
+    });
+    Ok([top].into_iter().chain(cover).collect())
+}
+
+/// QEMU's arguments for those nodes, and for the device, which `seen_as` begins.
+pub fn arguments(
+    drive: &Drive,
+    seen_as: Option<String>,
+    locked: Option<&File>,
+) -> io::Result<Vec<String>> {
+    let (Drive { disk, device, .. }, nodes) = (drive, nodes(drive, locked)?);
+    let lent = locked.map(|file| ["-add-fd".into(), format!("fd={0},set={0}", file.as_raw_fd())]);
+    let mut args = Vec::from_iter(lent.into_iter().flatten());
+    args.extend(nodes.iter().flat_map(|node| ["-blockdev".into(), node.to_string()]));
+    let guests = nodes.last().and_then(|it| it["node-name"].as_str()).unwrap_or_default();
     if let Some((id, seen_as)) = device.as_ref().zip(seen_as) {
         // A disk that fails stops the guest, which is better than a guest that loses a write.
         // But no wait makes a read-only disk take one.
         let werror = if disk.read_only { "report" } else { "stop" };
-        let device = format!("{seen_as},id={id},drive={guests},werror={werror},rerror=stop");
+        // QEMU dies if it retries a CD's read on SATA. So the guest is told, and the runner holds it.
+        let is_sata_cd = disk.device.as_ref().is_some_and(|it| it.cdrom && it.bus == DiskBus::Sata);
+        let rerror = if is_sata_cd { "report" } else { "stop" };
+        let device = format!("{seen_as},id={id},drive={guests},werror={werror},rerror={rerror}");
         args.extend(["-device".into(), device]);
     }
     Ok(args)

@@ -6,7 +6,7 @@
 mod cards;
 pub(crate) mod channel;
 mod devices;
-mod drives;
+pub(crate) mod drives;
 pub(crate) mod firmware;
 pub mod hook;
 pub(crate) mod models;

@@ -14,8 +14,8 @@ use crate::files;
 const CARDS: &str = ".digests";
 const LONGEST_CARD: u64 = 8 << 10;
 
-/// It is locked. One that cannot be opened or written costs only time and room.
-pub struct Card(Option<File>);
+/// It is locked, and knows the local folder. One that cannot be opened or written costs only time and room.
+pub struct Card(Option<File>, Option<PathBuf>);
 
 /// A base as its card has it.
 #[derive(Clone, Debug, PartialEq)]
@@ -53,7 +53,7 @@ impl Card {
             let card = options.read(true).write(true).create(true).open(place_of(folder, path));
             card.ok().filter(|card| card.lock().is_ok())
         };
-        Self(policy.local_folder.as_ref().and_then(lock))
+        Self(policy.local_folder.as_ref().and_then(lock), policy.local_folder.clone())
     }
 
     pub fn digest_of(&self, base: &File) -> io::Result<Digest> {
@@ -68,6 +68,10 @@ impl Card {
 
     pub fn note_brought(&self, path: &str, base: &File, digest: Digest) -> io::Result<()> {
         self.write(&[stamp_of(base)?.as_bytes(), &digest, path.as_bytes()]);
+        // Nothing else remembers that the base may be removed. Its stamp must last too.
+        let folders = self.1.iter().flat_map(|it| [it.join(CARDS), it.clone()]);
+        let folders = Vec::from_iter(folders.flat_map(File::open));
+        [base].into_iter().chain(&self.0).chain(&folders).for_each(|it| _ = it.sync_all());
         Ok(())
     }
 

@@ -2,17 +2,20 @@
 
 use std::fs::{self, File, Metadata};
 use std::io::{Error, Result, Seek, SeekFrom};
-use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use rustix::fs::{major, minor};
+use rustix::fs::{Advice, fadvise, major, minor};
 use stillpoint_api::PLACEHOLDER_ID;
 use twox_hash::XxHash3_64;
 
+use super::bases::Digest;
 use super::{Access, Policy, name_of};
 
 const RBD: &str = "/sys/bus/rbd/devices";
+const LOOP_FILE: &str = "loop/backing_file";
 
 /// Another copy, or udev, may be having a look of its own.
 const TRIES: u32 = 5;
@@ -55,16 +58,56 @@ fn check_name(path: &str, node: &Metadata) -> Result<()> {
     })
 }
 
-/// The device's partitions, or the disk of which it is one. No VM has one that cannot be opened.
-pub fn overlapping(device: &File) -> Vec<File> {
-    let Some(folder) = device.metadata().ok().and_then(|it| folder_of(it.rdev())) else {
-        return Vec::new();
+/// What else shows some of a device or an image: its partitions, the disk of which it is one, its loop
+/// file, and other devices over the same storage. No VM has one that cannot be opened.
+pub fn overlapping(disk: &File) -> Vec<File> {
+    let Ok(facts) = disk.metadata() else { return Vec::new() };
+    let (mut folders, mut image) = (Vec::new(), None);
+    let own = match folder_of(facts.rdev()).filter(|_| facts.file_type().is_block_device()) {
+        Some(folder) => {
+            let whole = folder.parent().filter(|_| is_partition(&folder)).map(PathBuf::from);
+            folders.extend(partitions_of(&folder).chain(whole.clone()));
+            let whole = whole.unwrap_or(folder);
+            image = read(&whole.join(LOOP_FILE)).and_then(|path| File::open(path).ok());
+            storage_of(&whole).map(|storage| (Some(whole), storage))
+        }
+        None => fs::read_link(name_of(disk))
+            .ok()
+            .map(|path| (None, (path.display().to_string(), 0..u64::MAX))),
     };
-    let is_partition = |folder: &Path| folder.join("partition").exists();
-    let whole = folder.parent().filter(|_| is_partition(&folder)).map(PathBuf::from);
-    let within = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path());
-    let folders = within.filter(|it| is_partition(it)).chain(whole);
-    folders.filter_map(|folder| File::open(node_of(&folder)?).ok()).collect()
+    if let Some((own, (name, bytes))) = own {
+        let all = children_of("/sys/block".as_ref()).flat_map(fs::canonicalize);
+        for other in all.filter(|it| Some(it) != own.as_ref()) {
+            let is_twin = |(theirs, their_bytes): (String, Range<u64>)| {
+                theirs == name && their_bytes.start < bytes.end && bytes.start < their_bytes.end
+            };
+            if storage_of(&other).is_some_and(is_twin) {
+                folders.extend(partitions_of(&other).chain([other]));
+            }
+        }
+    }
+    folders.iter().filter_map(|folder| File::open(node_of(folder)?).ok()).chain(image).collect()
+}
+
+fn children_of(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path())
+}
+
+fn is_partition(folder: &Path) -> bool {
+    folder.join("partition").exists()
+}
+
+fn partitions_of(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    children_of(folder).filter(|it| is_partition(it))
+}
+
+/// The loop file or the serial number behind a whole device, and the bytes of it that the device shows.
+fn storage_of(folder: &Path) -> Option<(String, Range<u64>)> {
+    let name = [LOOP_FILE, "serial"].into_iter().find_map(|it| read(&folder.join(it)))?;
+    let number = |name| read(&folder.join(name)).and_then(|it| it.parse::<u64>().ok());
+    let start = number("loop/offset").unwrap_or(0);
+    let length = number("loop/sizelimit").filter(|it| *it > 0).unwrap_or(u64::MAX);
+    Some((name, start..start.saturating_add(length)))
 }
 
 /// The kernel's own node for the device that has this folder in `/sys`.
@@ -125,6 +168,24 @@ pub fn identity(mut device: &File) -> Result<String> {
     Ok(format!("{bytes} bytes, {}", name.unwrap_or_else(own)))
 }
 
+/// Tells one edition of a device's content from another. A device has no time of its last write, and
+/// may be too large to read, so this covers both ends and pieces between them.
+pub fn sample(mut device: &File) -> Result<Digest> {
+    const END_BYTES: u64 = 1 << 20;
+    const PIECES: u64 = 32;
+    let bytes = device.seek(SeekFrom::End(0))?;
+    // Another host may have written it. Without the advice, the kernel would read far ahead.
+    [Advice::DontNeed, Advice::Random].into_iter().for_each(|it| _ = fadvise(device, 0, None, it));
+    let ends = [0, bytes.saturating_sub(END_BYTES)].map(|at| (at, END_BYTES));
+    let mut hasher = blake3::Hasher::new();
+    for (at, length) in (1..PIECES).map(|it| (bytes / PIECES * it, 64 << 10)).chain(ends) {
+        let mut piece = vec![0; length.min(bytes - at) as usize];
+        device.read_exact_at(&mut piece, at)?;
+        hasher.update(&piece);
+    }
+    Ok(hasher.finalize().into())
+}
+
 /// Unlike its [`identity`], these outlast the device's growth and its host's reboot. The best is first.
 pub fn lasting_ids(device: &File) -> Result<Vec<String>> {
     let folder = folder_of(device.metadata()?.rdev()).ok_or(Error::other("it is not in /sys"))?;
@@ -138,10 +199,13 @@ fn lasting_names(folder: &Path, root: &Path) -> Result<Vec<String>> {
         return Ok(of_whole.map(|name| format!("{name} from sector {start}")).collect());
     }
     // Another host may have the same for other storage, but most other devices have not.
-    let weaker = ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", "loop/backing_file"];
+    let weaker = ["dm/uuid", "md/uuid", "wwid", "device/wwid", "serial", LOOP_FILE];
     let weaker = || weaker.into_iter().find_map(|it| read(&folder.join(it)));
     if let Some(name) = shared_name(folder, &root.join(&RBD[1..])).or_else(weaker) {
-        return Ok(vec![name]);
+        // Release 0.6.0 has noted a part of a loop file as the whole.
+        let part = storage_of(folder).filter(|it| it.1 != (0..u64::MAX));
+        let part = part.map(|(file, bytes)| format!("{file} from byte {}", bytes.start));
+        return Ok(part.into_iter().chain([name]).collect());
     }
     // Nothing shows that another machine has the same storage. Its id is not for tenants to see.
     let machine = read(&root.join("etc/machine-id"))

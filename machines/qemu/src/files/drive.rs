@@ -49,7 +49,16 @@ impl Drive {
         if let Err(cause) = self.file.sync_data() {
             failure.get_or_insert(cause.to_string());
         }
-        let Some(cause) = &*failure else { return Ok(()) };
+        self.refusal_for(&failure)
+    }
+
+    /// It does not wait for a flush that is under way.
+    pub fn check_no_flush_has_failed(&self) -> io::Result<()> {
+        self.failed_flush.try_lock().map_or(Ok(()), |failure| self.refusal_for(&failure))
+    }
+
+    fn refusal_for(&self, failure: &Option<String>) -> io::Result<()> {
+        let Some(cause) = failure else { return Ok(()) };
         let advice = "so it may lack writes; stop the VM before you move it";
         Err(self.blame(io::Error::other(format!("a flush has failed ({cause}), {advice}"))))
     }
@@ -84,6 +93,17 @@ impl Drive {
         let is_virtio = self.disk.device.as_ref().is_none_or(|it| it.bus == DiskBus::Virtio);
         let part = if is_virtio { "/virtio-backend" } else { "" };
         Some(format!("{PERIPHERALS}{}{part}", self.device.as_ref()?))
+    }
+
+    /// Whether QEMU writes it through the kernel's cache, which drops what it cannot write.
+    pub fn is_cached(&self) -> bool {
+        let is_odd = || self.file.metadata().is_ok_and(|it| it.len() % PAGE_BYTES as u64 != 0);
+        self.disk.is_local() && self.disk.format == DiskFormat::Raw && is_odd()
+    }
+
+    /// Whether a move would hide a failed flush from the guest.
+    pub fn needs_sound_flushes(&self) -> bool {
+        !self.disk.read_only && (!self.disk.is_local() || self.is_cached())
     }
 
     pub fn is_nvram(&self) -> bool {

@@ -29,7 +29,7 @@ pub struct Edition {
     /// Of an image that is only read, since builds can fix its time. Release 0.5.1 gives neither.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     stamp: Option<String>,
-    /// None until the image has been read.
+    /// None until the image has been read. Of a device, it covers a sample.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     digest: Option<Digest>,
 }
@@ -148,9 +148,14 @@ fn reopen(file: &File) -> io::Result<File> {
 impl Editions {
     /// Has the images read whose content a move or a snapshot may have to name.
     pub fn read_ahead(&mut self, policy: &Policy, drives: &[Drive], is_incoming: bool) {
-        self.policy = policy.clone();
+        (self.policy, self.is_incoming) = (policy.clone(), is_incoming);
         for Drive { disk, file, bases, .. } in drives {
-            if disk.read_only && !disk.is_local() && !is_device(&disk.path) {
+            if disk.read_only && is_device(&disk.path) {
+                let content = self.contents.entry(disk.path.clone()).or_default();
+                if !is_incoming && let Ok(digest) = devices::sample(file) {
+                    content.learn(digest);
+                }
+            } else if disk.read_only && !disk.is_local() {
                 let (content, file) =
                     (self.contents.entry(disk.path.clone()).or_default(), file.clone());
                 // A move brings the digest along.
@@ -177,7 +182,18 @@ impl Editions {
         if now.traits != old.traits {
             return Err(format!("({}) {OTHER} ({})", now.traits, old.traits));
         } else if now.stamp.is_none() {
-            return Ok(());
+            return match (old.digest, now.digest) {
+                // A move's source still has that very device open.
+                (Some(digest), _) if self.is_incoming => {
+                    self.content_of(&now.path).learn(digest);
+                    Ok(())
+                }
+                (Some(_), None) => Err("cannot be read".into()),
+                (Some(old), Some(own)) if old != own => {
+                    Err("has been rewritten since the VM started with it".into())
+                }
+                _ => Ok(()),
+            };
         }
         let is_same_file = old.stamp.is_none() || old.stamp == now.stamp;
         let (content, file) = (self.content_of(&now.path), file.clone());
@@ -210,6 +226,7 @@ pub struct Editions {
     /// By path, also of bases.
     contents: BTreeMap<String, Content>,
     policy: Policy,
+    is_incoming: bool,
 }
 
 impl Editions {

@@ -9,13 +9,21 @@ use std::io::{self, Error, ErrorKind, Read, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, XattrFlags, fgetxattr, fsetxattr};
 use stillpoint_api::{FOLDER_MARK, TRUSTED_PATH, Vm, VmDisk, is_device, is_placeholder_id};
 
 use super::locks::{self, Use};
 use super::{Access, Draft, Policy, devices, locate, open_beneath};
 
 const LONGEST_MARK: u64 = 4096;
+/// An image's attribute with its identity, which a hard link in another folder has too.
+const LABEL: &str = "user.stillpoint.id";
+
+fn label_of(image: &File) -> Option<String> {
+    let mut label = [0; 512];
+    let length = fgetxattr(image, LABEL, &mut label).ok()?;
+    String::from_utf8(label[..length].into()).ok()
+}
 
 /// The ids in the mark. An operator may have added some.
 fn read_mark(folder: &File) -> io::Result<Vec<String>> {
@@ -70,8 +78,24 @@ fn identities(policy: &Policy, path: &str, file: &File, may_mark: bool) -> io::R
     Ok(ids.iter().map(|id| format!("{id}/{}", name.display())).collect())
 }
 
-/// Refuses a `file` that is not the one which `ids` has for its path. If that has none, it gets this one's.
+/// For a VM that opens `file`, which then has the identity as a label too.
 pub fn check(
+    policy: &Policy,
+    (path, file): (&str, &File),
+    is_new: bool,
+    ids: &mut BTreeMap<String, String>,
+) -> Result<(), String> {
+    compare(policy, (path, file), is_new, ids)?;
+    let own = ids.get(path).filter(|it| !is_device(path) && *it != TRUSTED_PATH);
+    if let Some(own) = own.filter(|it| label_of(file).as_ref() != Some(*it)) {
+        // Not every file system has attributes.
+        let _ = fsetxattr(file, LABEL, own.as_bytes(), XattrFlags::empty());
+    }
+    Ok(())
+}
+
+/// Refuses a `file` that is not the one which `ids` has for its path. If that has none, it gets this one's.
+fn compare(
     policy: &Policy,
     (path, file): (&str, &File),
     is_new: bool,
@@ -128,7 +152,7 @@ pub fn check_all(vm: &Vm, policy: &Policy) -> Result<(), String> {
     let mut ids = vm.device_ids.clone().unwrap_or_default();
     for VmDisk { path, .. } in vm.identified_disks() {
         if let Some(Ok(file)) = ids.contains_key(path).then(|| open_to_look(policy, path)) {
-            check(policy, (path, &file), false, &mut ids)?;
+            compare(policy, (path, &file), false, &mut ids)?;
         }
     }
     Ok(())
@@ -153,8 +177,12 @@ pub fn filled_in(vm: &Vm, guest: u128, policy: &Policy) -> BTreeMap<String, Stri
 
 /// Those of an image that need not exist. It changes nothing.
 pub fn of_image(policy: &Policy, path: &str) -> Vec<String> {
-    let file = super::open(policy, path, Access::Read);
-    file.and_then(|file| identities(policy, path, &file, false)).unwrap_or_default()
+    let Ok(file) = super::open(policy, path, Access::Read) else { return Vec::new() };
+    let mut ids = identities(policy, path, &file, false).unwrap_or_default();
+    // A copy may have brought the label along.
+    let has_links = file.metadata().is_ok_and(|it| it.nlink() > 1);
+    ids.extend(label_of(&file).filter(|it| has_links && !ids.contains(it)));
+    ids
 }
 
 #[cfg(test)]

@@ -15,6 +15,14 @@ const HUNG_UP: &str = "the daemon has given up the move";
 
 pub fn start(shared: &Arc<Shared>, departure: &Arc<Departure>) -> io::Result<()> {
     let files = shared.files.lock().clone();
+    for drive in &files.drives {
+        if let Err(cause) = drive.check_no_flush_has_failed()
+            && drive.needs_sound_flushes()
+        {
+            departure.fail(cause.to_string());
+            return Err(cause);
+        }
+    }
     // The system's limit only makes it slower.
     let _ = set_socket_send_buffer_size(&departure.daemons, DEEP_BYTES);
     let has_luggage = !files.luggage.is_empty();

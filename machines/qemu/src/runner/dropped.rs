@@ -49,7 +49,7 @@ impl Runner<'_> {
         drives.retain(|it| matches!(bus_of(it), DiskBus::Ide | DiskBus::Sata));
         if drives.is_empty() || !self.has_failed_on_ata()? {
             return Ok(true);
-        } else if self.shared.locks().take().is_err() {
+        } else if !self.ready_images()? {
             return Ok(false);
         }
         let mut undo = Vec::new();
@@ -66,7 +66,7 @@ impl Runner<'_> {
         }
         let began = Instant::now();
         self.brake.park(&mut self.qmp, &|| began.elapsed() > PARKS_WITHIN);
-        let has_run = self.qmp.ask("cont", json!({}))?.is_ok();
+        let has_run = self.have_images_taken("cont", json!({}))?;
         self.brake.stop(&mut self.qmp, &|| false)?;
         for (command, arguments) in undo {
             self.qmp.call(command, arguments)?;

@@ -5,9 +5,11 @@
 //! that left too late: its pause has been refused, and the runner finds the gate open again.
 
 mod clock;
+mod disk_errors;
 mod dropped;
 mod leaving;
 mod log;
+mod lost_images;
 mod odometer;
 mod power;
 mod sending;
@@ -25,7 +27,9 @@ use serde_json::{Value, json};
 use stillpoint_runstate::{Admission, HoldKind, Pass};
 use stillpoint_supervisor::witness::Recorder;
 
+use self::disk_errors::CdErrors;
 pub use self::log::Log;
+use self::lost_images::LostImages;
 use self::odometer::Odometer;
 use self::sending::Sending;
 pub use self::sending::configure;
@@ -63,6 +67,8 @@ pub struct Runner<'a> {
     shared: &'a Shared,
     qmp: Qmp,
     disks: Disks,
+    lost_images: LostImages,
+    cd_errors: CdErrors,
     vcpus: Option<Vcpus>,
     brake: Arc<Brake>,
     pub log: Option<Log>,
@@ -98,6 +104,8 @@ impl<'a> Runner<'a> {
             shared,
             qmp,
             disks,
+            lost_images: LostImages::default(),
+            cd_errors: CdErrors::default(),
             vcpus: None,
             brake: Brake::without_disks(shared.signals.clone()).into(),
             log: None,
@@ -128,6 +136,7 @@ impl<'a> Runner<'a> {
 
     /// Of a QEMU that has just been started.
     pub fn find_vcpus(&mut self, qemu: u32, drives: &[Drive]) -> io::Result<()> {
+        (self.lost_images, self.cd_errors) = Default::default();
         self.vcpus = Vcpus::find(&mut self.qmp, qemu)?;
         self.shared.signals.throttle.use_on(self.vcpus.clone());
         self.brake =
@@ -169,6 +178,9 @@ impl<'a> Runner<'a> {
                 log.tend(&mut self.qmp)?;
             }
             self.has_strayed |= self.is_flash_behind();
+            // QEMU takes its images back by itself after a stream that fails.
+            self.lost_images.may_have_some |= self.sending.is_some();
+            self.look_at_cds()?;
             self.look_for_hang()?;
             self.wait(timers.into_iter().flatten().min())?;
         }
@@ -263,13 +275,31 @@ impl<'a> Runner<'a> {
             return Ok(None);
         } else if self.halts_for_a_stranger() {
             return Ok(Some(Duration::ZERO));
-        } else if self.shared.locks().take().is_err()
-            || self.qmp.ask("blockdev-set-active", json!({"active": true}))?.is_err()
+        } else if !self.ready_images()?
+            || !self.have_images_taken("blockdev-set-active", json!({"active": true}))?
         {
             return Ok(Some(IDLE_DISKS_AGAIN_AFTER));
         }
         self.shared.post(|board| (board.lacks_disks, board.unguarded) = (false, None));
         Ok(None)
+    }
+
+    /// Returns whether QEMU may now take them.
+    fn ready_images(&mut self) -> io::Result<bool> {
+        if self.shared.locks().take().is_err() {
+            return Ok(false);
+        } else if !self.lost_images.may_have_some {
+            return Ok(true);
+        }
+        let files = self.shared.files.lock().clone();
+        self.lost_images.mend(&mut self.qmp, &files)
+    }
+
+    /// For each command that makes QEMU take them. Returns whether it has succeeded.
+    fn have_images_taken(&mut self, command: &str, arguments: Value) -> io::Result<bool> {
+        let has_succeeded = self.qmp.ask(command, arguments)?.is_ok();
+        self.lost_images.may_have_some |= !has_succeeded;
+        Ok(has_succeeded)
     }
 
     /// A guest that has yet to boot remembers nothing of its disks.
@@ -287,7 +317,7 @@ impl<'a> Runner<'a> {
         self.pass = Some(pass);
         if self.halts_for_a_stranger() {
             return Ok(());
-        } else if self.shared.locks().take().is_err() {
+        } else if !self.ready_images()? {
             self.note_refusal();
             self.leave();
             return Ok(());
@@ -310,7 +340,8 @@ impl<'a> Runner<'a> {
         // It fails only for a tap that has been deleted, which the daemon reports.
         self.taps.iter().filter_map(Weak::upgrade).for_each(|tap| _ = tap::unmute(tap));
         self.shared.has_run.store(true, SeqCst);
-        if self.qmp.ask("cont", json!({}))?.is_err() {
+        self.forgive_cd_errors()?;
+        if !self.have_images_taken("cont", json!({}))? {
             match self.status()?.as_str() {
                 MIGRATING => {}
                 // A stream can hide this from `stop`, and no event tells of it.
@@ -488,6 +519,7 @@ impl<'a> Runner<'a> {
                 "SHUTDOWN" if data["guest"] == true => {
                     self.stray(Some(Deed::Halt(HoldKind::PowerOff)));
                 }
+                "BLOCK_IO_ERROR" => self.note_disk_error(data),
                 "DEVICE_DELETED" => self.has_ejected = true,
                 "RTC_CHANGE" => {
                     if let Some(zone_s) = data["offset"].as_i64().and_then(clock::zone_of) {

@@ -68,33 +68,46 @@ impl Host {
         let own = self.tenant_of(copy, &state, &files);
         files.read_anew().await.map_err(|cause| self.unusable_folder(cause))?;
         self.catch_up_with_rest(&files).await.map_err(|cause| self.unusable_folder(cause))?;
+        let word = self.word_of_acceptance();
+        let (mut has_note, mut is_of_this_stay) = (false, false);
         let is_old = |folder: &Folder, known: &mut Known| {
-            let is_old = folder.note().is_none() || known.label.tenants.predate(files.set, own);
+            let tenants = &known.label.tenants;
+            has_note = folder.note().is_some();
+            is_of_this_stay =
+                tenants.of(own.guest).is_some_and(|it| it.generation == own.generation);
+            let is_old = !has_note || tenants.predate(files.set, own);
             if is_old { Next::Refuse } else { Next::Proceed }
         };
         let (host, name) = (&self.config.name, &copy.machine.shape().name);
-        files.follow(is_old).await.map_err(|hindrance| {
-            let Hindrance::Refused = hindrance else { return self.unusable_folder(hindrance) };
-            let detail = format!(
-                "the local folder of {host} is older than {name}'s last run there; put the current one \
-                 back, or delete the VM and create it again on those files"
-            );
-            Problem::new(Code::NoCapacity, detail)
-        })?;
-        if !self.has_open_run(&files) || !files.known.lock().is_restored() {
-            return Ok(());
+        let flaw = match files.follow(is_old).await {
+            Ok(()) if !self.has_open_run(&files) || !files.known.lock().is_restored() => {
+                return Ok(());
+            }
+            Ok(()) => format!("has other files than {name} last ran on; put those back"),
+            Err(Hindrance::Refused) => {
+                format!("is older than {name}'s last run there; put the current one back")
+            }
+            Err(hindrance) => return Err(self.unusable_folder(hindrance)),
+        };
+        let refusal = |cure: &str| {
+            Problem::new(Code::NoCapacity, format!("the local folder of {host} {flaw}, or {cure}"))
+        };
+        let is_behind = files.known.lock().label.tenants.predate(files.set, own);
+        // The note of an earlier stay would tell other hosts that these files are left over.
+        if is_behind && !is_of_this_stay || !has_note {
+            return Err(refusal("delete the VM and create it again on those files"));
         }
-        let word = self.word_of_acceptance();
         let is_accepted = files.storage.measure(vec![word.clone()]).await;
         if is_accepted.map_err(|cause| self.unusable_folder(cause))? == [None] {
-            let detail = format!(
-                "the local folder of {host} has other files than {name} last ran on; put those back, \
-                 or to boot these and lose any later writes, make the file {word} in it"
-            );
-            return Err(Problem::new(Code::NoCapacity, detail));
+            let cure =
+                format!("to boot these and lose any later writes, make the file {word} in it");
+            return Err(refusal(&cure));
         }
         files.storage.remove(&word).await.map_err(|cause| self.unusable_folder(cause))?;
-        let accept = files.amend_note(|known| known.set_in_use(false));
+        let accept = files.amend_note(|known| {
+            let is_redated = is_behind && known.label.tenants.enter(own);
+            known.set_in_use(false) || is_redated
+        });
         accept.await.map_err(|cause| self.unusable_folder(cause))
     }
 }

@@ -111,13 +111,18 @@ async fn an_i440fx_with_the_baseline_cpu_moves_and_reboots() {
     assert_eq!(lab.show("g").await.reboots, 1, "its firmware has asked for another reset");
 }
 
-struct Loop(String);
+pub struct Loop(pub String);
 
 impl Loop {
     /// None for a user who may not make one.
-    fn over(file: &Path) -> Option<Self> {
+    pub fn over(file: &Path) -> Option<Self> {
+        Self::with(file, "--partscan")
+    }
+
+    pub fn with(file: &Path, flags: &str) -> Option<Self> {
         let made = Command::new("losetup")
-            .args(["--find", "--show", "--partscan"])
+            .args(["--find", "--show"])
+            .args(flags.split(' '))
             .arg(file)
             .output()
             .ok();
