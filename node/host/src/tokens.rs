@@ -32,7 +32,8 @@ pub enum Comparison {
 
 impl Registry {
     fn check_not_revoked(&self, bearer: &Bearer) -> Result<()> {
-        if self.notes.is_revoked(&bearer.token_id) {
+        let is_late = bearer.descent.iter().any(|it| self.notes.record.is_late(it));
+        if is_late || self.notes.is_revoked(&bearer.token_id) {
             return Err(revoked_token());
         }
         bearer.check_key(self.notes.record.oldest_keys())?;

@@ -26,6 +26,29 @@ pub struct Token {
     /// In the list: a rotation has dropped those keys, so no node takes it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub key_dropped: bool,
+    /// It stays on the controller.
+    #[serde(skip)]
+    pub descent: Option<Descent>,
+}
+
+/// The token of `init` or `token sign` that has made this one, or its maker, and when it did.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "(String, u64)", into = "(String, u64)")]
+pub struct Descent {
+    pub founder: String,
+    pub at_ms: u64,
+}
+
+impl From<(String, u64)> for Descent {
+    fn from((founder, at_ms): (String, u64)) -> Self {
+        Self { founder, at_ms }
+    }
+}
+
+impl From<Descent> for (String, u64) {
+    fn from(descent: Descent) -> Self {
+        (descent.founder, descent.at_ms)
+    }
 }
 
 pub fn is_first_key_set(id: &u64) -> bool {
@@ -54,6 +77,9 @@ pub struct Bearer {
     /// It ends when the keys of this id are dropped. Release 0.5.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key_set: Option<u64>,
+    /// It is refused if its founder had been revoked by then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub descent: Option<Box<Descent>>,
     /// Who has taken the token in the place of a ledger that was out of reach.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub judge: Option<Judge>,

@@ -17,7 +17,7 @@ use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Bearer, Code, Labels, Problem, foreign_token};
+use stillpoint_api::{Bearer, Code, Descent, Labels, Problem, foreign_token};
 use stillpoint_protocol::{FIRST_KEYS, Keyring, SigningKey};
 use stillpoint_transport::pki::{cluster_id_in, stored_keyring};
 use utoipa::ToSchema;
@@ -92,6 +92,8 @@ pub struct Claims {
     /// No ledger has a record of it, and a new cluster needs it before any host can vouch for it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub founding: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub descent: Option<Descent>,
     /// In one from `token sign`, and in an invitation: milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub signed_at_ms: Option<u64>,
@@ -132,6 +134,7 @@ impl From<&Claims> for stillpoint_api::Token {
             revoked: false,
             key_set: claims.key_set,
             key_dropped: false,
+            descent: None,
         }
     }
 }
@@ -149,6 +152,7 @@ impl Claims {
             reinstates: false,
             once: false,
             founding: true,
+            descent: None,
             signed_at_ms: None,
             only: None,
             guest_id: None,
@@ -161,8 +165,13 @@ impl Claims {
 
     /// A controller that runs already then takes it, even if no host has answered it.
     pub fn dated(self) -> Self {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Self { signed_at_ms: Some(now.as_millis() as u64), ..self }
+        Self { signed_at_ms: Some(now_ms()), ..self }
+    }
+
+    /// That of a token which this one makes now.
+    pub fn descent_of_next(&self) -> Option<Descent> {
+        let own = || Descent { founder: self.id.clone(), at_ms: now_ms() };
+        self.descent.clone().or(self.founding.then(own))
     }
 
     /// A node of 0.4.0 would overlook the labels, so to that the token opens no path.
@@ -186,10 +195,15 @@ impl Claims {
     }
 }
 
+fn now_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
 impl From<&Claims> for Bearer {
     fn from(claims: &Claims) -> Self {
         let key_set = Some(claims.key_set.max(claims.outlasts));
-        Self { expires_at_s: claims.expires_at, key_set, ..Self::of(&claims.id) }
+        let descent = claims.descent.clone().map(Box::new);
+        Self { expires_at_s: claims.expires_at, key_set, descent, ..Self::of(&claims.id) }
     }
 }
 

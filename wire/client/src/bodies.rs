@@ -298,13 +298,15 @@ impl NewToken {
         if matches!(self.scope, Scope::Patches | Scope::Console) && !self.labels.is_empty() {
             return Err(Problem::invalid("a token for patches or one console takes no labels"));
         }
+        let is_odd = |it: char| it == ',' || it == '=' || it.is_control();
         let is_plain =
-            |text: &String| !text.is_empty() && !text.contains([',', '=']) && text.trim() == text;
+            |text: &String| !text.is_empty() && !text.contains(is_odd) && text.trim() == text;
+        let written = crate::access::written(&self.labels);
         if !self.labels.iter().all(|(key, value)| is_plain(key) && is_plain(value))
-            || crate::access::written(&self.labels).len() > MAX_LABELS_BYTES
+            || written.len() + written.matches(['"', '\\']).count() > MAX_LABELS_BYTES
         {
             return Err(Problem::invalid(format!(
-                "labels have a key and a value, with no comma or = and no space around them, and {MAX_LABELS_BYTES} bytes in all"
+                "labels have a key and a value, with no comma, = or control character and no space around them, and {MAX_LABELS_BYTES} bytes in all as JSON"
             )));
         }
         let guest_id = self.guest.as_ref().filter(is_id).cloned();

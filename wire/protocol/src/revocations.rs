@@ -3,13 +3,13 @@
 //! A revocation leaves the list only behind a floor, which refuses every token that expires by then
 //! whatever a node's clock says. The floor is itself an id in the list, so it is signed, spread, stored
 //! and given back like any other. What a list refuses thus only grows, and copies merge in any order.
-//! Rotations of the keys leave their marks in the list in the same way.
+//! Rotations of the keys, and revocations of founding tokens, leave their marks in the list in the same way.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Bearer, Result, revoked_token};
+use stillpoint_api::{Bearer, Descent, Result, revoked_token};
 
 use crate::record::Entry;
 use crate::{FIRST_KEYS, Signed};
@@ -36,6 +36,20 @@ pub fn oldest_keys_in(id: &str) -> Option<u64> {
     id.strip_prefix(OLDEST_KEYS)?.parse().ok()
 }
 
+/// How the marks of a founding token begin. The rest of one is when it was revoked, in milliseconds.
+pub(crate) fn late_marks_of(founder: &str) -> String {
+    format!("late-{founder}-")
+}
+
+/// It refuses this descent, and every later one from the same founder.
+pub fn late_id(descent: &Descent) -> String {
+    format!("{}{}", late_marks_of(&descent.founder), descent.at_ms)
+}
+
+pub(crate) fn is_late<'a>(descent: &Descent, times: impl Iterator<Item = &'a str>) -> bool {
+    times.flat_map(str::parse).any(|from_ms: u64| from_ms <= descent.at_ms)
+}
+
 /// Whether the floor refuses all that this revocation does.
 pub(crate) fn is_behind(floor: Option<u64>, id: &str, expires_at_s: Option<u64>) -> bool {
     match floor_in(id) {
@@ -57,12 +71,23 @@ impl Revocations {
     }
 
     pub fn check(&self, bearer: &Bearer) -> Result<()> {
-        if self.contains(&bearer.token_id) {
+        if self.contains(&bearer.token_id) || bearer.descent.iter().any(|it| self.is_late(it)) {
             Err(revoked_token())
         } else {
             bearer.check_key(self.oldest_keys())?;
             bearer.check_outlives(self.floor)
         }
+    }
+
+    /// Whether its founder had been revoked by then.
+    pub fn is_late(&self, descent: &Descent) -> bool {
+        is_late(descent, self.after(&late_marks_of(&descent.founder)))
+    }
+
+    pub fn late_ids(&self, founder: &str) -> impl Iterator<Item = &String> {
+        let start = late_marks_of(founder);
+        let from_there = self.ids.range(start.clone()..).map(|(id, _)| id);
+        from_there.take_while(move |id| id.starts_with(&start))
     }
 
     /// Tokens of earlier keys are refused, also by a node that has not dropped those.

@@ -119,8 +119,9 @@ async fn invite(
     }
     let claims = Claims { once: true, ..Claims::new(&host, Scope::Join, Some(ttl)).dated() };
     let founding = api.fleet()?.census().await.map(|it| it.hosts_up + it.hosts_silent == 0)?;
+    let (outlasts, descent) = (by.outlasts, by.descent_of_next());
     let claims =
-        Claims { id, addresses, generation, reinstates, founding, outlasts: by.outlasts, ..claims };
+        Claims { id, addresses, generation, reinstates, founding, outlasts, descent, ..claims };
     tracing::info!(host, token = claims.id, "invited a host");
     let token = api.keeper()?.signer()?.sign(&claims);
     Ok(Json(Invitation { token, id: claims.id, expires_in_s: ttl.as_secs(), cluster_id }))

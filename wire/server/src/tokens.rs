@@ -42,10 +42,12 @@ async fn create_token(
         claims.guest_id = Some(crate::confinement::show(&api, guest).await?.id);
     }
     let ttl_s = new.ttl.map(|ttl| ttl.0.as_secs());
-    let record = controller.fleet.record_token(Token::from(&claims), ttl_s).await?;
+    let wanted = Token { descent: by.descent_of_next(), ..Token::from(&claims) };
+    let mut record = controller.fleet.record_token(wanted, ttl_s).await?;
     // Signatures are deterministic, so a repeat gets the very same token.
     let signer = api.keeper()?.signer_of(record.key_set)?;
-    let token = signer.sign(&Claims { expires_at: record.expires_at_s, ..claims });
+    (claims.expires_at, claims.descent) = (record.expires_at_s, record.descent.take());
+    let token = signer.sign(&claims);
     info!(
         by = by.name,
         token = record.id,

@@ -5,8 +5,9 @@ use stillpoint_state::carried::Subject;
 use stillpoint_state::hosts::intent;
 use stillpoint_state::key::Key;
 use stillpoint_state::records::HostRecord;
+use stillpoint_state::tokens;
 
-use crate::{Controller, tokens};
+use crate::Controller;
 
 fn may_be_spent(cause: Problem) -> Problem {
     let detail = format!("the invitation may be spent, so make a new one: {cause}");
@@ -24,14 +25,14 @@ impl Controller {
             let mut book = edit.view.tokens.clone();
             book.spend(name, certificates, self.wall_ms() / 1000)?;
             if !host.intent.retired {
-                tokens::write_book(edit, &book)?;
+                tokens::records::write(edit, &book);
                 return Ok(());
             }
             // A new machine could not answer for them.
             if !host.guests.is_empty() {
                 return Err(Problem::unsent(format!("{name}'s guests are still being given up")));
             }
-            tokens::write_book(edit, &book)?;
+            tokens::records::write(edit, &book);
             intent::amend(edit, host, self.wall_ms(), |intent| {
                 intent.note_earlier_retirees(view, host);
                 intent.retirees.add_boots(host);

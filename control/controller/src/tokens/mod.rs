@@ -8,26 +8,28 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stillpoint_api::{Code, Problem, Result, Token, is_token_id};
+use stillpoint_api::{Result, Token, is_token_id};
 use stillpoint_protocol::Revocations;
 use stillpoint_state::carried::Subject;
 use stillpoint_state::key::Key;
 use stillpoint_state::store::Edit;
 use stillpoint_state::tokens::TokenBook;
 use stillpoint_state::tokens::book::{CERTIFICATE, Issued};
-use stillpoint_state::tokens::records::{self, AT_ONCE, MAX_LISTED};
+use stillpoint_state::tokens::records::{self, AT_ONCE};
 use stillpoint_state::view::View;
 use tokio::time::{Instant, sleep};
 
 use crate::Controller;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
+/// Tokens. Even the largest that a release has stored then take a tenth of a transaction.
+const RESTORED_AT_ONCE: usize = 100;
 
 impl Controller {
     pub(crate) async fn note_token(&self, record: Token, ttl_s: Option<u64>) -> Result<Token> {
         self.caught_up().await?;
         let (now_s, id, token) =
-            (self.wall_ms() / 1000, record.id.clone(), Issued { record, ttl_s });
+            (self.wall_ms() / 1000, record.id.clone(), Issued::new(record, ttl_s));
         let issue = |book: &mut TokenBook, _: &View| {
             book.issue(token.clone(), now_s).map(|()| book.describe(&id))
         };
@@ -39,11 +41,12 @@ impl Controller {
     /// Succeeds only once every host has it.
     pub(crate) async fn note_revocation(&self, id: &str) -> Result<Token> {
         self.caught_up().await?;
-        let (kept, now_s) = (self.config.keep_expired_revocations, self.wall_ms() / 1000);
+        let (kept, now_ms) = (self.config.keep_expired_revocations, self.wall_ms());
         let revoke = |book: &mut TokenBook, view: &View| {
             book.revoke(id);
+            book.end_descent_from(id, now_ms);
             let mut trimmed = book.clone();
-            trimmed.raise_floor(kept, now_s);
+            trimmed.raise_floor(kept, now_ms / 1000);
             if trimmed.revoked.floor() > book.revoked.floor() && all_obey_a_floor(view) {
                 *book = trimmed;
             }
@@ -123,15 +126,12 @@ fn is_missing(list: &Revocations, id: &str, expiry: Option<u64>) -> bool {
     !list.contains(id) && !list.covers(id, expiry)
 }
 
-fn has_old_controller(view: &View) -> bool {
-    view.members.values().any(|member| !member.expires_revocations)
-}
-
 /// A node of 0.4.0 needs each id.
 fn all_obey_a_floor(view: &View) -> bool {
     let obeys =
         |name| view.hosts[name].record.as_ref().is_some_and(|it| it.facts.expires_revocations);
-    !has_old_controller(view) && view.members_of_the_ring().all(obeys)
+    view.members.values().all(|member| member.expires_revocations)
+        && view.members_of_the_ring().all(obeys)
 }
 
 fn change_book<T>(
@@ -141,20 +141,9 @@ fn change_book<T>(
     let mut book = edit.view.tokens.clone();
     let result = change(&mut book, edit.view)?;
     if book != edit.view.tokens {
-        write_book(edit, &book)?;
+        records::write(edit, &book);
     }
     Ok(result)
-}
-
-pub fn write_book(edit: &mut Edit, book: &TokenBook) -> Result<()> {
-    let [before, after] = [&edit.view.tokens, book].map(|it| it.revoked.iter().len());
-    if after > before.max(MAX_LISTED) && has_old_controller(edit.view) {
-        let detail =
-            format!("a controller of 0.4.0 reads only {MAX_LISTED} revocations; upgrade it");
-        return Err(Problem::new(Code::NoCapacity, detail));
-    }
-    records::write(edit, book);
-    Ok(())
 }
 
 /// Writes some of what the ledger lacks of these. False if it lacks nothing.
@@ -163,7 +152,11 @@ pub fn restore(edit: &mut Edit, tokens: Vec<Issued>, revoked: &[(&str, Option<u6
         return false;
     }
     let (before, mut book) = (&edit.view.tokens, edit.view.tokens.clone());
-    tokens.into_iter().for_each(|token| book.restore(token));
+    let is_news = |it: &Issued| before.issued.get(&it.record.id) != Some(it);
+    let mut room = RESTORED_AT_ONCE;
+    for token in tokens.into_iter().filter(is_news) {
+        room -= usize::from(room > 0 && book.restore(token));
+    }
     let missing = revoked.iter().filter(|(id, expiry)| is_missing(&before.revoked, id, *expiry));
     for (id, expiry) in missing.take(AT_ONCE) {
         Arc::make_mut(&mut book.revoked).insert(id, *expiry);

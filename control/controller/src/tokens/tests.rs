@@ -2,15 +2,14 @@ use std::collections::BTreeMap;
 
 use stillpoint_api::{Bearer, Code, Token};
 use stillpoint_state::key::Key;
-use stillpoint_state::members::Member;
 use stillpoint_state::store::Edit;
 use stillpoint_state::tokens::TokenBook;
 use stillpoint_state::tokens::book::{Issued, MAX_ISSUED, MAX_SPENT};
-use stillpoint_state::tokens::records::MAX_LISTED;
+use stillpoint_state::tokens::records;
 use stillpoint_state::view::View;
 use tokio::time::Instant;
 
-use super::{restore, write_book};
+use super::restore;
 
 const YEARS_AHEAD: u64 = 1 << 30;
 
@@ -21,7 +20,7 @@ fn id(number: usize) -> String {
 fn token(number: usize, expires_at_s: Option<u64>) -> Issued {
     let (name, scope) = (Some("n".repeat(63)), Some("admin".into()));
     let record = Token { id: id(number), name, scope, expires_at_s, ..Token::default() };
-    Issued { record, ttl_s: expires_at_s.map(|_| 1 << 32) }
+    Issued::new(record, expires_at_s.map(|_| 1 << 32))
 }
 
 fn takes(book: &TokenBook, number: usize, expires_at_s: Option<u64>) -> bool {
@@ -65,7 +64,7 @@ impl Followed {
     fn change(&mut self, change: impl Fn(&mut TokenBook)) -> usize {
         let mut book = self.1.tokens.clone();
         change(&mut book);
-        let bytes = self.edit(|edit| write_book(edit, &book).unwrap());
+        let bytes = self.edit(|edit| records::write(edit, &book));
         assert!(self.1.tokens == book);
         bytes
     }
@@ -151,15 +150,10 @@ fn a_clock_that_is_years_ahead_drops_no_record() {
 
 #[test]
 fn a_token_is_revoked_after_10_000_others_that_never_expire() {
-    let mut ledger = Followed::with_revoked(MAX_LISTED);
+    let mut ledger = Followed::with_revoked(10_000);
     ledger.change(|book| book.revoke(&id(0)));
     assert!(!takes(&ledger.1.tokens, 0, None));
     ledger.assert_is_read_back();
-
-    ledger.edit(|edit| edit.put(Key::Member("old".into()), &Member::default()));
-    let mut book = ledger.1.tokens.clone();
-    book.revoke(&id(1));
-    ledger.edit(|edit| assert_eq!(write_book(edit, &book).unwrap_err().code, Code::NoCapacity));
 }
 
 #[test]
@@ -212,4 +206,43 @@ fn an_empty_ledger_takes_back_more_revocations_than_fit_one_transaction() {
     while ledger.edit(|edit| _ = restore(edit, Vec::new(), &all)) > 0 {}
     assert_eq!(Vec::from_iter(ledger.1.tokens.revoked.iter()), all);
     ledger.assert_is_read_back();
+}
+
+/// With the longest name, and a label of 128 bytes that is made of `letter`.
+fn long_token(number: usize, letter: char) -> Issued {
+    let mut token = token(number, Some(u64::from(u32::MAX)));
+    token.record.scope = Some(format!("admin of a={}", letter.to_string().repeat(126)));
+    token.record.key_set = 1 << 41;
+    token
+}
+
+/// Release 0.6.0 stores such books, and then cannot write them again.
+#[test]
+fn a_book_that_has_outgrown_a_transaction_takes_every_change_and_comes_back() {
+    for (letter, tokens, revoked) in [('\x01', 1020, 0), ('x', 1800, 10_000)] {
+        let issued = BTreeMap::from_iter((0..tokens).map(|it| (id(it), long_token(it, letter))));
+        let revoked = Vec::from_iter((20_000..).take(revoked).map(id));
+        let (mut ledger, book) =
+            (Followed::new(), serde_json::json!({"issued": issued, "revoked": revoked}));
+        ledger.edit(|edit| edit.put(Key::Tokens, &book));
+        for first in (tokens..MAX_ISSUED).step_by(50) {
+            ledger.change(|book| {
+                let numbers = first..MAX_ISSUED.min(first + 50);
+                numbers.for_each(|it| book.issue(long_token(it, 'x'), 0).unwrap());
+            });
+        }
+        for first in (0..160).step_by(40) {
+            ledger.change(|book| (first..first + 40).for_each(|it| book.revoke(&id(it))));
+        }
+        ledger.change(|book| book.spend("host", &id(9000), 0).unwrap());
+        ledger.assert_is_read_back();
+
+        let full = &ledger.1.tokens;
+        let (mut empty, revoked) = (Followed::new(), Vec::from_iter(full.revoked.iter().take(99)));
+        let issued = Vec::from_iter(full.issued.values().cloned());
+        while empty.edit(|edit| _ = restore(edit, issued.clone(), &revoked)) > 0 {}
+        assert!(empty.1.tokens.issued == full.issued);
+        assert_eq!(Vec::from_iter(empty.1.tokens.revoked.iter()), revoked);
+        empty.assert_is_read_back();
+    }
 }

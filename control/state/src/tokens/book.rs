@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stillpoint_api::{Code, Problem, Result, Token};
-use stillpoint_protocol::{Revocations, floor_id};
+use stillpoint_api::{Code, Descent, Problem, Result, Token};
+use stillpoint_protocol::{Revocations, floor_id, late_id};
 
-/// With the listed revocations, it keeps the book under a transaction's limit of a MiB.
+/// With the limits on a name and on labels, it keeps the book under a transaction's limit of a MiB.
 pub const MAX_ISSUED: usize = 2048;
 pub const MAX_SPENT: usize = 256;
 /// After this, a repeat of the request makes an expired token anew.
@@ -25,9 +25,15 @@ pub struct Issued {
     /// As it was asked for. Release 0.4.0 keeps none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ttl_s: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub descent: Option<Descent>,
 }
 
 impl Issued {
+    pub fn new(mut record: Token, ttl_s: Option<u64>) -> Self {
+        Self { descent: record.descent.take(), record, ttl_s }
+    }
+
     fn opens_an_unknown_console(&self) -> bool {
         let Token { guest_id, scope, .. } = &self.record;
         guest_id.is_none() && scope.as_ref().is_some_and(|it| it.starts_with("console"))
@@ -69,7 +75,13 @@ impl TokenBook {
 
     pub fn describe(&self, id: &str) -> Token {
         let issued = self.issued.get(id).map(|it| it.record.clone()).unwrap_or_default();
-        Token { id: id.into(), revoked: self.is_revoked(id), ..issued }
+        let descent = self.issued.get(id).and_then(|it| it.descent.clone());
+        Token { id: id.into(), revoked: self.has_ended(id), descent, ..issued }
+    }
+
+    fn has_ended(&self, id: &str) -> bool {
+        let descent = self.issued.get(id).and_then(|it| it.descent.as_ref());
+        self.is_revoked(id) || descent.is_some_and(|it| self.revoked.is_late(it))
     }
 
     pub fn issue(&mut self, mut token: Issued, now_s: u64) -> Result<()> {
@@ -108,7 +120,7 @@ impl TokenBook {
     /// One that is revoked or has lost its key, if there is any, and else the one that expired first.
     fn drop_a_dead_one(&mut self, now_s: u64) -> Result<()> {
         let oldest_keys = self.revoked.oldest_keys();
-        let end = |token: &Token| match self.is_revoked(&token.id) || token.key_set < oldest_keys {
+        let end = |token: &Token| match self.has_ended(&token.id) || token.key_set < oldest_keys {
             true => Some(None),
             false => token.expires_at_s.filter(|end| *end < now_s).map(Some),
         };
@@ -128,17 +140,17 @@ impl TokenBook {
     }
 
     /// It makes no room, so a token that was dropped stays away.
-    pub fn restore(&mut self, token: Issued) {
-        if self.issued.len() < MAX_ISSUED || self.issued.contains_key(&token.record.id) {
-            self.issued.insert(token.record.id.clone(), token);
-        }
+    pub fn restore(&mut self, token: Issued) -> bool {
+        let fits = self.issued.len() < MAX_ISSUED || self.issued.contains_key(&token.record.id);
+        self.issued.extend(fits.then(|| (token.record.id.clone(), token)));
+        fits
     }
 
     pub fn revoke_certificates(&mut self, host: &str, id: &str, now_s: u64) {
         // The record only says what the id is, so a full book goes without.
         let (name, scope) = (Some(host.into()), Some(CERTIFICATE.into()));
         let record = Token { id: id.into(), name, scope, ..Token::default() };
-        let _ = self.issue(Issued { record, ttl_s: None }, now_s);
+        let _ = self.issue(Issued::new(record, None), now_s);
         self.revoke(id);
     }
 
@@ -163,6 +175,19 @@ impl TokenBook {
         }
     }
 
+    /// An empty ledger takes a founding token until hosts bring its revocation back. This mark comes
+    /// back with that, and ends what the token has made meanwhile. Such a token has no record.
+    pub fn end_descent_from(&mut self, id: &str, now_ms: u64) {
+        if self.issued.contains_key(id) || self.revoked.late_ids(id).next().is_some() {
+            return;
+        }
+        // Another controller's clock may be ahead.
+        let made = self.issued.values().filter_map(|it| it.descent.as_ref());
+        let latest = made.filter(|it| it.founder == id).map(|it| it.at_ms).fold(now_ms, u64::max);
+        let first_late = Descent { founder: id.into(), at_ms: latest + 1 };
+        Arc::make_mut(&mut self.revoked).insert(&late_id(&first_late), None);
+    }
+
     /// Puts all but the last `kept` expired revocations behind the floor. That rewrites the whole
     /// book, so it waits until a quarter as many are due.
     pub fn raise_floor(&mut self, kept: usize, now_s: u64) {
@@ -184,6 +209,7 @@ mod tests {
         let token = |scope: &str, guest_id| Issued {
             record: Token { scope: Some(scope.into()), guest_id, ..Token::default() },
             ttl_s: None,
+            descent: None,
         };
         let mut book = TokenBook::default();
         book.issue(token("console", None), 0).unwrap();
@@ -196,6 +222,7 @@ mod tests {
         let token = |number: usize, key_set| Issued {
             record: Token { id: number.to_string(), key_set, ..Token::default() },
             ttl_s: None,
+            descent: None,
         };
         let mut book = TokenBook::default();
         (0..MAX_ISSUED).for_each(|it| book.issue(token(it, it.min(7) as u64), 0).unwrap());

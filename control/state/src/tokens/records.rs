@@ -1,5 +1,5 @@
 //! How the ledger holds the book of tokens: whole, with the latest changes beside it, and a key for
-//! each revocation that expires or does not fit.
+//! each revocation. Earlier releases also list up to 10,000 revocations in the book.
 //!
 //! Each member of etcd keeps its last 100,000 writes in memory, so a large book must be written seldom.
 
@@ -18,8 +18,12 @@ use crate::view::View;
 /// The two records then cost about the same. A book of no more entries is always written whole.
 const MAX_CHANGES: usize = 100;
 
-/// The revoked ids that fit one transaction with the rest. Release 0.4.0 reads no others.
-pub const MAX_LISTED: usize = 10_000;
+/// Of a transaction's MiB. Only a book of an earlier release is larger. The changes beside it then
+/// grow, until it has shrunk.
+const MAX_WHOLE_BYTES: usize = 960 << 10;
+
+/// How many listed revocations get a key of their own at each change of such a book.
+const UNLISTED_AT_ONCE: usize = 16;
 
 /// How many revocations one transaction may add, and how many expired keys it deletes.
 pub const AT_ONCE: usize = 48;
@@ -39,6 +43,8 @@ pub struct Changes {
     /// None if it was dropped.
     issued: BTreeMap<String, Option<Issued>>,
     revoked: BTreeSet<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    spent: Option<Vec<String>>,
     #[serde(default)]
     forgotten_until_s: u64,
 }
@@ -63,6 +69,7 @@ impl Changes {
         Self {
             issued: changed.map(|id| (id.clone(), new.issued.get(id).cloned())).collect(),
             revoked: new.revoked.difference(&old.revoked).cloned().collect(),
+            spent: (old.spent != new.spent).then(|| new.spent.clone()),
             forgotten_until_s: new.forgotten_until_s,
         }
     }
@@ -94,7 +101,7 @@ impl Records {
         TokenBook {
             issued,
             revoked: Arc::new(all.collect()),
-            spent: whole.spent.clone(),
+            spent: changes.spent.as_ref().unwrap_or(&whole.spent).clone(),
             forgotten_until_s: whole.forgotten_until_s.max(changes.forgotten_until_s),
         }
     }
@@ -144,24 +151,31 @@ pub fn write(edit: &mut Edit, book: &TokenBook) {
     let expired = records.keyed.iter().filter(|(_, it)| it.is_some() && **it <= before.floor());
     expired.take(AT_ONCE).for_each(|(id, _)| edit.delete(Key::Revocation(id.clone())));
 
-    let (mut revoked, dropped): (BTreeSet<_>, BTreeSet<_>) =
-        records.listed().cloned().partition(|id| book.is_revoked(id));
+    let put_key = |edit: &mut Edit, id: &str, expires_at_s| {
+        edit.put(Key::Revocation(id.into()), &Revocation { expires_at_s })
+    };
+    let has_dropped = records.listed().any(|id| !book.is_revoked(id));
+    let lacks_key = |id: &&String| records.keyed.get(*id) != Some(&book.revoked.expiry_of(id));
+    let listed = records.listed().filter(|id| book.is_revoked(id)).filter(lacks_key);
+    let mut revoked: BTreeSet<_> = listed.cloned().collect();
     for (id, expires_at_s) in book.revoked.iter().filter(|(id, it)| !before.covers(id, *it)) {
-        // A floor is always listed, so that it comes in one write with the end of what it covers.
-        let fits = revoked.len() < MAX_LISTED || floor_in(id).is_some();
-        revoked.extend(fits.then(|| id.to_owned()));
-        if expires_at_s.is_some() || !fits {
-            edit.put(Key::Revocation(id.into()), &Revocation { expires_at_s });
+        match floor_in(id) {
+            // So that it comes in one write with the end of what it covers.
+            Some(_) => _ = revoked.insert(id.into()),
+            None => put_key(edit, id, expires_at_s),
         }
     }
     let TokenBook { issued, spent, forgotten_until_s, .. } = book.clone();
     let (old, new) = (&records.whole, Whole { issued, revoked, spent, forgotten_until_s });
     let changes = Changes::between(old, &new);
     let is_large = old.issued.len() + old.revoked.len() > MAX_CHANGES;
-    if is_large && changes.len() <= MAX_CHANGES && old.spent == new.spent && dropped.is_empty() {
-        edit.require(Key::Tokens);
-        edit.put(Key::TokenChanges, &changes);
-    } else {
-        edit.put(Key::Tokens, &new);
+    if !is_large || changes.len() > MAX_CHANGES || changes.spent.is_some() || has_dropped {
+        if serde_json::to_vec(&new).is_ok_and(|it| it.len() <= MAX_WHOLE_BYTES) {
+            return edit.put(Key::Tokens, &new);
+        }
+        let listed = new.revoked.iter().filter(|id| floor_in(id).is_none());
+        listed.take(UNLISTED_AT_ONCE).for_each(|id| put_key(edit, id, book.revoked.expiry_of(id)));
     }
+    edit.require(Key::Tokens);
+    edit.put(Key::TokenChanges, &changes);
 }

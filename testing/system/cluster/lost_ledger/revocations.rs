@@ -149,3 +149,40 @@ async fn a_host_that_is_cut_off_refuses_a_token_that_was_revoked_meanwhile() {
 async fn a_host_that_reaches_no_other_node_refuses_a_token_that_was_revoked_meanwhile() {
     use_revoked_token_without(&[CONTROLLER, B, C]).await.expect_err("the revoked token is taken");
 }
+
+#[tokio::test]
+async fn what_a_revoked_first_token_makes_after_a_rebuild_ends_when_the_hosts_are_back() {
+    let lab = Lab::start().await;
+    let first = lab.api.own_token().await.unwrap().id;
+    let alice = lab.client_with(&lab.new_token("alice").await);
+    alice.create_guest(small("g")).await.unwrap();
+    alice.revoke_token(&first).await.unwrap();
+    let mut hosts = Vec::new();
+    for host in [A, B, C] {
+        hosts.push(lab.fault(FaultKind::Kill, host).await);
+    }
+    let lost = lab.fault(FaultKind::Wipe, CONTROLLER).await;
+    for missing in ["revoked", "hosts.json"] {
+        fs::remove_file(lab.identity_of(CONTROLLER).join(missing)).unwrap();
+    }
+    lab.undo(lost).await.unwrap();
+    let new = |name| NewToken::new(name, Scope::Admin);
+    let late = eventually("it makes one", async || Ok(lab.api.create_token(new("late")).await?));
+    let late = late.await;
+    let later = lab.client_with(&late).create_token(new("later")).await.unwrap();
+    // Nor does it help them to revoke their maker once more.
+    lab.client_with(&late).revoke_token(&first).await.unwrap();
+
+    for fault in hosts {
+        lab.undo(fault).await.unwrap();
+    }
+    let guest = eventually("the hosts are back", async || Ok(alice.guest("g").await?)).await;
+    for token in [late, later] {
+        refused(lab.client_with(&token).census().await, Code::Unauthorized);
+        let (api, ca) = (vec![lab.node(&guest.host).unwrap().api], lab.client_config().ca.clone());
+        let on_host = Client::new(&ClientConfig { api, ca, token: token.token }).unwrap();
+        refused(on_host.guest("g").await, Code::Unauthorized);
+        let listed = alice.tokens().await.unwrap();
+        assert!(listed.iter().any(|it| it.id == token.record.id && it.revoked));
+    }
+}

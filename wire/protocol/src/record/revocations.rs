@@ -1,7 +1,9 @@
 //! A host drops the revocations behind a floor in the very step in which it takes that floor.
 
 use super::{Carried, Entry, REVOKED};
-use crate::revocations::{FLOOR, OLDEST_KEYS, floor_in, is_behind, oldest_keys_in};
+use crate::revocations::{
+    FLOOR, OLDEST_KEYS, floor_in, is_behind, is_late, late_marks_of, oldest_keys_in,
+};
 
 fn has_expired(floor: Option<u64>, subject: &str, expires_at_s: Option<u64>) -> bool {
     subject.strip_prefix(REVOKED).is_some_and(|id| is_behind(floor, id, expires_at_s))
@@ -19,7 +21,14 @@ impl Carried {
         sets.max().unwrap_or(crate::FIRST_KEYS)
     }
 
-    /// With the floor and the marks of rotations.
+    /// Whether its founder had been revoked by then.
+    pub fn is_late(&self, descent: &stillpoint_api::Descent) -> bool {
+        let start = format!("{REVOKED}{}", late_marks_of(&descent.founder));
+        let from_there = self.entries.range(start.clone()..);
+        is_late(descent, from_there.map_while(|(subject, _)| subject.strip_prefix(&start)))
+    }
+
+    /// With the floor and the other marks.
     pub fn revoked_ids(&self) -> impl Iterator<Item = &str> {
         let from_there = self.entries.range(REVOKED.to_owned()..);
         from_there.map_while(|(subject, _)| subject.strip_prefix(REVOKED))

@@ -49,6 +49,7 @@ impl Controller {
             }
             // The floor may have just risen, and may stand for this very token.
             let ids = [Some(id.to_owned()), revoked.floor().map(floor_id)].into_iter().flatten();
+            let ids = ids.chain(revoked.late_ids(id).cloned());
             ids.filter_map(|id| view.carried.get(&Subject::Revoked(id)).cloned()).collect()
         };
         let mut reached = self.unfinished_revocations.lock().remove(id).unwrap_or_default();
