@@ -1,18 +1,15 @@
-//! Limits on the calls being served at once. Each kind has its own, so a flood of one cannot keep
-//! out another, and hosts' calls, which end blackouts, have none.
+//! Turns at the ledger and at the view. How many calls are served at once is the API server's
+//! business, since it knows their kinds and tokens.
 
 use std::time::Duration;
 
 use stillpoint_api::{Code, Problem, Result};
 use stillpoint_state::store::Edit;
 use stillpoint_state::view::View;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Controller;
-
-const COMMANDS: usize = 32_768;
-const OTHERS: usize = 4096;
 
 /// Clients' transactions at the ledger at once. A handoff's commit queues behind no more than these,
 /// and the planner's and the audits' own few.
@@ -21,37 +18,12 @@ const WRITE_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Admission {
     writes: Semaphore,
-    commands: Semaphore,
-    others: Semaphore,
     slices: Semaphore,
-}
-
-fn admit<'a>(limit: &'a Semaphore, what: &str) -> Result<SemaphorePermit<'a>> {
-    let refusal = |_| {
-        Problem::new(
-            Code::Overloaded,
-            format!("the controller is serving as many {what} as it can"),
-        )
-    };
-    limit.try_acquire().map_err(refusal)
 }
 
 impl Admission {
     pub fn new() -> Self {
-        Self {
-            writes: Semaphore::new(WRITES),
-            commands: Semaphore::new(COMMANDS),
-            others: Semaphore::new(OTHERS),
-            slices: Semaphore::new(1),
-        }
-    }
-
-    pub fn command(&self) -> Result<SemaphorePermit<'_>> {
-        admit(&self.commands, "commands")
-    }
-
-    pub fn other(&self) -> Result<SemaphorePermit<'_>> {
-        admit(&self.others, "calls")
+        Self { writes: Semaphore::new(WRITES), slices: Semaphore::new(1) }
     }
 }
 

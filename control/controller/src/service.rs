@@ -7,7 +7,6 @@ use crate::Controller;
 
 impl Controller {
     pub(crate) async fn admitted<T>(&self, call: impl Future<Output = Result<T>>) -> Result<T> {
-        let _admitted = self.admission.other()?;
         self.store.check_loaded()?;
         call.await
     }

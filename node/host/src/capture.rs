@@ -97,34 +97,40 @@ pub fn took_no_hold() -> Problem {
 impl Host {
     /// Waits for a turn, and then for `hold` to stop the guest. The inner error is its answer if
     /// that took no hold.
-    pub(crate) async fn stop_for_capture<F: Future<Output = Result<Answer, MachineError>>>(
+    pub(crate) async fn stop_for_capture<R, F: Future<Output = Result<Answer, MachineError>>>(
         &self,
         guest: GuestId,
         deadline: Instant,
+        take_room: impl Fn() -> Result<R> + Copy,
         hold: impl Fn(Arc<GuestCopy>) -> F + Copy,
-    ) -> Result<Result<Turn, Answer>> {
+    ) -> Result<Result<(Turn, R), Answer>> {
         let queue_ends = deadline.min(Instant::now() + LONGEST_QUEUE);
         self.at_owner(guest, queue_ends + COMMAND_BUDGET, |copy| async move {
             let queue = timeout_at(queue_ends, copy.capturing.take_turn()).await;
             let queue = Some(queue.map_err(|_| Refusal::Capturing)?);
             let mut turn = Turn { machine: copy.machine.clone(), hold: 0, queue };
-            Ok(match hold(copy).await? {
+            // Only now, or one guest's queue would take the room of all.
+            let room = match take_room() {
+                Ok(room) => room,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
+            Ok(Ok(match hold(copy).await? {
                 Answer::Held { epoch, .. } => {
                     turn.hold = epoch;
-                    Ok(turn)
+                    Ok((turn, room))
                 }
                 other => Err(other),
-            })
+            }))
         })
-        .await
+        .await?
     }
 
     pub(crate) async fn sum_memory(&self, guest: GuestId, deadline: Instant) -> Result<Checksums> {
         let hold = |copy: Arc<GuestCopy>| async move {
             copy.machine.order(&Order::HoldForChecksum, COMMAND_BUDGET).await
         };
-        let turn =
-            self.stop_for_capture(guest, deadline, hold).await?.map_err(|_| took_no_hold())?;
+        let stopped = self.stop_for_capture(guest, deadline, || Ok(()), hold).await?;
+        let (turn, ()) = stopped.map_err(|_| took_no_hold())?;
         let epoch = turn.hold;
         let patience = SUM_TIME_A_GIB * (1 + (turn.machine.shape().memory_bytes >> 30) as u32);
         let sums = timeout(patience, turn.machine.checksums()).await;

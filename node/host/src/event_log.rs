@@ -1,6 +1,6 @@
 //! Tells the event log of what this host has done without the ledger.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::record::DISK_PATIENCE;
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A controller of 0.5.0 takes only shutdowns and starts. The rest waits for its upgrade.
 const TRY_REFUSED_AFTER: Duration = Duration::from_secs(60);
-/// While no controller takes any, a gap stands for the later ones.
+/// Beyond this, the guest with the most loses its latest, and a gap stands for those.
 const MAX_WAITING: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,8 +56,35 @@ impl Moment {
     }
 }
 
+trait Act: PartialEq {
+    fn guest(&self) -> Option<GuestId>;
+}
+
+impl Act for PowerRequest {
+    fn guest(&self) -> Option<GuestId> {
+        Some(self.guest)
+    }
+}
+
+impl Act for LogEvent {
+    fn guest(&self) -> Option<GuestId> {
+        self.guest_id.as_ref()?.parse().ok()
+    }
+}
+
+fn drop_one_of_the_busiest<T: Act>(queue: &mut VecDeque<Waiting<T>>) {
+    let mut counts_and_places = BTreeMap::<_, (usize, usize)>::new();
+    for (place, waiting) in queue.iter().enumerate() {
+        let of_guest = counts_and_places.entry(waiting.act.guest()).or_default();
+        *of_guest = (of_guest.0 + 1, place);
+    }
+    if let Some((_, place)) = counts_and_places.into_values().max() {
+        queue.remove(place);
+    }
+}
+
 impl Notes {
-    fn add_unlogged<T: PartialEq>(
+    fn add_unlogged<T: Act>(
         &mut self,
         queue: fn(&mut Self) -> &mut VecDeque<Waiting<T>>,
         act: T,
@@ -68,12 +95,14 @@ impl Notes {
         if queue.iter().any(|it| it.act == act) {
             return;
         }
-        if queue.len() < MAX_WAITING {
-            queue.push_back(Waiting { act, noted_at, since });
-        } else if self.unlogged_events.iter().all(|it| it.act.kind != GAP) {
+        queue.push_back(Waiting { act, noted_at, since });
+        if queue.len() <= MAX_WAITING {
+            return;
+        }
+        drop_one_of_the_busiest(queue);
+        if self.unlogged_events.iter().all(|it| it.act.kind != GAP) {
             let gap = LogEvent::new(GAP).by(BY_ITSELF);
-            let act =
-                gap.detail("the host did more than it could keep while no controller answered");
+            let act = gap.detail("the host did more than it could keep until the log took it");
             self.unlogged_events.push_back(Waiting { act, noted_at, since });
         }
     }
@@ -110,15 +139,9 @@ impl Host {
         }
     }
 
-    /// The next daemon has it before the caller has an answer.
-    fn keep_for_log<T: PartialEq>(
-        &self,
-        queue: fn(&mut Notes) -> &mut VecDeque<Waiting<T>>,
-        act: T,
-    ) {
+    fn keep_for_log<T: Act>(&self, queue: fn(&mut Notes) -> &mut VecDeque<Waiting<T>>, act: T) {
         let now = self.moment();
         self.note(|notes| notes.add_unlogged(queue, act, now));
-        self.keep_in_memory();
     }
 
     /// Waits until the log or the disk has the events so far, or a power cut would lose one that was
@@ -129,7 +152,21 @@ impl Host {
             let are_logged = it.notes.unlogged.is_empty() && it.notes.unlogged_events.is_empty();
             (are_logged || it.stored_notes.events_noted >= noted).then_some(())
         });
-        let _ = timeout(at_most.min(DISK_PATIENCE.saturating_sub(self.disk_lag())), kept).await;
+        let patience = at_most.min(DISK_PATIENCE.saturating_sub(self.disk_lag()));
+        if timeout(patience, kept).await.is_err() {
+            // The rest of a burst then shares the write, which has all the notes.
+            tokio::task::yield_now().await;
+            self.keep_events_in_memory(noted);
+        }
+    }
+
+    /// So that the next daemon has the first `count`.
+    fn keep_events_in_memory(&self, count: u64) {
+        let mut in_memory = self.events_in_memory.lock();
+        if *in_memory < count {
+            *in_memory = self.registry.lock().notes.events_noted;
+            self.keep_in_memory();
+        }
     }
 
     fn name_for_log(&self, guest: GuestId) -> String {
@@ -159,6 +196,9 @@ impl Host {
             None => event.by(BY_UNKNOWN),
         };
         self.keep_for_log(|it| &mut it.unlogged_events, event);
+        // A repeat may find the act done, and say nothing of it.
+        let noted = self.registry.lock().notes.events_noted;
+        self.keep_events_in_memory(noted);
     }
 
     pub(crate) async fn call_and_note_backup(

@@ -114,6 +114,8 @@ pub struct Host {
     /// Of the notes, while the disk has yet to take them.
     writing_since: Mutex<Option<Instant>>,
     keeping_in_memory: Mutex<()>,
+    /// How many of the events that this daemon has noted are known to be there.
+    events_in_memory: Mutex<u64>,
 }
 
 impl Host {
@@ -150,6 +152,7 @@ impl Host {
             beat_now: Notify::new(),
             notes_changed: Notify::new(),
             keeping_in_memory: Mutex::default(),
+            events_in_memory: Mutex::default(),
             writing_since: Mutex::default(),
             ailments: Mutex::default(),
             local_disks: Default::default(),

@@ -1,5 +1,6 @@
-//! A flood of holds is refused in time and in bounded memory, and stops neither pauses nor moves.
+//! A flood of calls is refused in time and in bounded memory, and keeps no other caller out.
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
@@ -101,4 +102,96 @@ async fn a_controller_without_a_spare_file_calls_no_living_host_silent() {
     })
     .await;
     assert!(!is_silent(A), "a living host was called silent");
+}
+
+/// Repeats `other` while the `flood` waits for its turns at the frozen guest `noisy`.
+async fn beside_a_queue<F: Future>(
+    lab: &Lab,
+    flood: impl Iterator<Item = F>,
+    mut other: impl AsyncFnMut(),
+) {
+    let process = lab.process_of("noisy").await;
+    Process::freeze_all(&[process]).unwrap();
+    let others = async {
+        for _ in 0..20 {
+            other().await;
+            sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        _ = others => {}
+        _ = join_all(flood) => {}
+    }
+    process.thaw();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn thousands_of_waiting_checksums_keep_no_other_call_out() {
+    let lab = Lab::start().await;
+    lab.create(small("noisy")).await;
+    let flooder = Client::new(lab.client_config()).unwrap();
+    let checksum = |_| flooder.checksum("noisy");
+    beside_a_queue(&lab, (0..4300).map(checksum), async || {
+        assert_ne!(lab.api.tokens().await.err().map(|it| it.code), Some(Code::Overloaded));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn snapshots_that_wait_for_one_guest_leave_room_for_its_neighbours() {
+    let lab = Lab::start().await;
+    lab.create(small("noisy")).await;
+    lab.create(small("neighbour")).await;
+    let (flooder, other) = (lab.host_client(A).unwrap(), lab.host_client(A).unwrap());
+    let snapshot = async |_| {
+        let outcome = flooder.take_snapshot("noisy", Once::default()).await;
+        assert!(!outcome.is_err_and(|it| it.detail.contains("snapshots under way")));
+    };
+    beside_a_queue(&lab, (0..40).map(snapshot), async || {
+        let outcome = other.take_snapshot("neighbour", Once::default()).await;
+        assert!(!outcome.is_err_and(|it| it.detail.contains("snapshots under way")));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_burst_of_starts_shares_the_writes_of_the_hosts_notes() {
+    const ROUNDS: u64 = 4;
+    let lab = Lab::start().await;
+    let names = Vec::from_iter((0..24).map(|number| format!("g{number}")));
+    for name in &names {
+        let labels = (0..30).map(|key| (format!("{key:k>60}"), "v".repeat(120))).collect();
+        lab.create(NewGuest { labels, ..small(name) }).await;
+    }
+    lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let (host, pid) = (lab.host_client(A).unwrap(), lab.node(A).unwrap().pid.unwrap());
+    let written = || procfs::process::Process::new(pid as i32).unwrap().io().unwrap().wchar;
+    let (before, started) = (written(), ROUNDS * names.len() as u64);
+    for _ in 0..ROUNDS {
+        join_all(names.iter().map(|name| host.start(name, Start::default()))).await;
+    }
+    let (each, labels) = ((written() - before) / started, names.len() as u64 * 30 * 180);
+    assert!(each < labels, "each start has written {each} bytes");
+}
+
+#[tokio::test]
+async fn one_guests_starts_push_no_other_guests_out_of_the_log() {
+    let lab = Lab::start().await;
+    let noisy = ["a", "b", "c", "d"];
+    for name in noisy.into_iter().chain(["quiet"]) {
+        lab.create(small(name)).await;
+    }
+    lab.fault(FaultKind::Kill, CONTROLLER).await;
+    let host = lab.host_client(A).unwrap();
+    let start = async |name| {
+        eventually("it starts", async || Ok(host.start(name, Start::default()).await?)).await;
+    };
+    stream::iter(noisy.repeat(260)).for_each_concurrent(48, start).await;
+    start("quiet").await;
+    eventually("the host keeps it for the log", async || {
+        let stored = stillpoint_host::newest_notes(&std::fs::read(lab.notes_of(A))?)?;
+        anyhow::ensure!(stored["notes"]["unlogged"].to_string().contains("quiet"));
+        Ok(())
+    })
+    .await;
 }

@@ -19,6 +19,7 @@ pub const GAP: &str = "gap";
 
 pub const MAX_EVENTS_WAIT: Duration = Duration::from_secs(60);
 pub const MAX_EVENTS: u32 = 10_000;
+pub const DEFAULT_EVENTS: u32 = 1000;
 
 /// Who asked for something.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

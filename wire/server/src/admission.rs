@@ -197,12 +197,15 @@ async fn screen_and_serve(
     }));
     let failed = |_| Problem::unreachable("the server failed while serving the call");
     let response = call.await.map_err(failed)?;
-    // What has happened during the wait is not for a token that has ended meanwhile.
+    // What has happened during the wait is not for a token that has ended, or lost the guest.
     if let Some(parts) = waiter {
         let claims = authenticate(api, &parts.headers)?;
         // What this node knows already decides before the first wait.
         let verdict = check_revocation(api, route, (&parts, &[]), &claims, due.0).now_or_never();
         verdict.and_then(Result::err).filter(|it| !it.retryable).map_or(Ok(()), Err)?;
+        if let Some(guest) = parts.extensions.get() {
+            confinement::check_again(api, &claims.labels, guest).await?;
+        }
     }
     Ok(response)
 }
@@ -252,7 +255,6 @@ fn is_withdrawal(parts: &Parts, body: &[u8]) -> bool {
 fn concern<'a>(method: &Method, route: &str, subject: &'a str) -> Concern<'a> {
     match route {
         "/v1/snapshots/{id}" | "/v1/snapshots/{id}/file" => Concern::Snapshot(subject),
-        "/v1/guests/{guest}/recover" => Concern::Fleet,
         // Rules are changed in the ledger, and not on the guest's host.
         "/v1/guests/{guest}" if method == Method::PATCH => Concern::Fleet,
         "/metrics" => Concern::Metrics,
@@ -261,8 +263,12 @@ fn concern<'a>(method: &Method, route: &str, subject: &'a str) -> Concern<'a> {
             Some(
                 "/resume" | "/renew" | "/suspend" | "/wake" | "/reboot" | "/shutdown" | "/start",
             ) => Concern::Command(subject),
-            Some(_) => Concern::Guest(subject),
-            None => Concern::Fleet,
+            // The host checks the token and its labels again, so the controller's view may be old.
+            Some(
+                "" | "/pause" | "/history" | "/checksum" | "/console" | "/meter" | "/meter/restart"
+                | "/snapshots" | "/backups" | "/backups/{id}" | "/backups/{id}/file",
+            ) => Concern::Guest(subject),
+            _ => Concern::Fleet,
         },
     }
 }
@@ -354,6 +360,8 @@ mod tests {
         let of = |method, rest| concern(&method, &format!("/v1/guests/{{guest}}{rest}"), "web");
         assert!(of(Method::PATCH, "") == Concern::Fleet);
         assert!(of(Method::POST, "/recover") == Concern::Fleet);
+        assert!(of(Method::GET, "/maintenance") == Concern::Fleet);
+        assert!(of(Method::POST, "/maintenance/ack") == Concern::Fleet);
         // These must work without a ledger.
         for (method, rest) in [(Method::GET, ""), (Method::DELETE, ""), (Method::POST, "/pause")] {
             assert!(of(method, rest) == Concern::Guest("web"));

@@ -11,7 +11,10 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
-use stillpoint_api::{Code, Filter, FleetService, Page, Problem, Result};
+use stillpoint_api::{
+    Code, DEFAULT_EVENTS, EventPage, EventQuery, Filter, FleetService, MAX_EVENTS, Page, Problem,
+    Result,
+};
 use tokio::sync::{Semaphore, SemaphorePermit, mpsc};
 use tokio::time::timeout;
 
@@ -28,6 +31,9 @@ const PART: u32 = 10_000;
 const TURN_WITHIN: Duration = Duration::from_secs(10);
 /// What all the replies that are being sent may hold together.
 const BUDGET_MIB: usize = 512;
+/// Any number of readers may get a page of so many events at once.
+const FEW_EVENTS: u32 = 100;
+const EVENTS_TURN_WITHIN: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(30);
 
 const JSON: &str = "application/json";
@@ -36,6 +42,7 @@ pub type Bulky = Result<Response, Refusal>;
 
 pub struct Bulk {
     builders: Semaphore,
+    event_builders: Semaphore,
     budget: Arc<Semaphore>,
 }
 
@@ -45,7 +52,8 @@ fn overloaded() -> Problem {
 
 impl Bulk {
     pub fn new() -> Self {
-        Self { builders: Semaphore::new(BUILDERS), budget: Arc::new(Semaphore::new(BUDGET_MIB)) }
+        let [builders, event_builders] = [BUILDERS; 2].map(Semaphore::new);
+        Self { builders, event_builders, budget: Arc::new(Semaphore::new(BUDGET_MIB)) }
     }
 
     /// `L` is the list's JSON form. A long list is read and sent in parts, so that it is never whole
@@ -96,6 +104,31 @@ impl Bulk {
         let (items, list) = list.await?;
         drop(turn);
         self.encode(items, list).await
+    }
+
+    /// The wait is for a short page. A longer one is read in a turn of its own, and a reader who gets
+    /// none has the short one, which says that more follow.
+    pub async fn events<F: Future<Output = Result<EventPage>>>(
+        &self,
+        query: EventQuery,
+        read: impl Fn(EventQuery) -> F,
+    ) -> Bulky {
+        let limit = query.limit.unwrap_or(DEFAULT_EVENTS);
+        // Also one that will be refused.
+        if limit <= FEW_EVENTS || limit > MAX_EVENTS {
+            return Ok(axum::Json(read(query).await?).into_response());
+        }
+        let short = read(EventQuery { limit: Some(FEW_EVENTS), ..query.clone() }).await?;
+        if short.is_full
+            && let Ok(_turn) = timeout(EVENTS_TURN_WITHIN, self.event_builders.acquire()).await
+        {
+            let json = to_json(read(EventQuery { wait: None, ..query }).await?).await;
+            let length = json.len();
+            if let Ok(long) = self.send(JSON, Some(length as u64), length, chunks_of(json)) {
+                return Ok(long);
+            }
+        }
+        Ok(axum::Json(short).into_response())
     }
 
     /// Lists that may be long wait for one.
@@ -273,6 +306,28 @@ mod tests {
             assert!(numbers(count, limit, u32::MAX).await == Some(expected), "{count}, {limit:?}");
         }
         assert_eq!(numbers(3 * PART, None, PART + 1).await, None);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowd_of_readers_gets_few_long_pages_of_events_at_once_and_no_refusal() {
+        let (bulk, building) = (Bulk::new(), Semaphore::new(BUILDERS));
+        let read = async |query: EventQuery| {
+            let limit = query.limit.unwrap();
+            if limit > FEW_EVENTS {
+                let _one = building.try_acquire().expect("only so many are built at once");
+                tokio::time::sleep(EVENTS_TURN_WITHIN * 2).await;
+            }
+            let events = vec![Default::default(); limit as usize];
+            Ok(EventPage { events, next: String::new(), is_full: true })
+        };
+        let count = async |_| {
+            let query = EventQuery { limit: Some(MAX_EVENTS), ..EventQuery::default() };
+            let body = bulk.events(query, &read).await.ok().expect("it is served").into_body();
+            let json = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            serde_json::from_slice::<EventPage>(&json).unwrap().events.len() as u32
+        };
+        let counts = futures_util::future::join_all((0..5).map(count)).await;
+        assert_eq!(counts, [MAX_EVENTS, MAX_EVENTS, FEW_EVENTS, FEW_EVENTS, FEW_EVENTS]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,8 +11,8 @@ use stillpoint_api::{
 use stillpoint_http::access::written;
 use tokio::time::timeout_at;
 
-use crate::Api;
 use crate::guests::mismatch;
+use crate::{Api, Side};
 
 /// The id of the guest that the token is good for. The call goes there, and not to a namesake.
 #[derive(Clone)]
@@ -77,6 +77,30 @@ async fn labels_of(api: &Api, guest: &str, is_withdrawal: bool) -> Result<Labell
     }
 }
 
+fn has_all(present: &Labels, needed: &Labels) -> bool {
+    needed.iter().all(|(key, value)| present.get(key) == Some(value))
+}
+
+fn refusal(labels: &Labels, rest: &str) -> Problem {
+    let detail = format!("this token is only for guests with {}{rest}", written(labels));
+    Problem::new(Code::Forbidden, detail)
+}
+
+/// After a wait. A controller's record is as new as the events that it has read, but may lag behind
+/// the guest's host.
+pub async fn check_again(api: &Api, labels: &Labels, Checked(id): &Checked) -> Result<()> {
+    let on_host = async || show(api, id).await.ok().map(|it| has_all(&it.rules.labels, labels));
+    let is_lost = match &api.side {
+        _ if labels.is_empty() => false,
+        Side::Host(_) => on_host().await == Some(false),
+        Side::Controller(_) => {
+            let recorded = api.guests.recorded_labels(id).await;
+            recorded.is_some_and(|it| !has_all(&it.labels, labels)) && on_host().await != Some(true)
+        }
+    };
+    if is_lost { Err(refusal(labels, "")) } else { Ok(()) }
+}
+
 /// `subject` is the guest or snapshot that the call would reach.
 pub async fn check(
     api: &Api,
@@ -86,18 +110,14 @@ pub async fn check(
     is_withdrawal: bool,
     due: Instant,
 ) -> Result<Option<Checked>> {
-    let refusal = |rest: &str| {
-        let detail = format!("this token is only for guests with {}{rest}", written(labels));
-        Problem::new(Code::Forbidden, detail)
-    };
+    let refusal = |rest| refusal(labels, rest);
     let reach = reach(&parts.method, route);
     // The ledger answers these, also while the guest's host is being rebooted.
     let is_recorded = matches!(reach, Some(Reach::OfGuest | Reach::Migration))
         || route.starts_with("/v1/guests/{guest}/maintenance");
     let id_of = async |guest: &str| {
         let guest = labels_of(api, guest, is_withdrawal || is_recorded).await?;
-        let has_all = labels.iter().all(|(key, value)| guest.labels.get(key) == Some(value));
-        has_all.then_some(guest.id).ok_or_else(|| refusal(""))
+        has_all(&guest.labels, labels).then_some(guest.id).ok_or_else(|| refusal(""))
     };
     let checked = async {
         match reach.ok_or_else(|| refusal(", and their run state"))? {

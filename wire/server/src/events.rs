@@ -10,6 +10,7 @@ use stillpoint_http::access::Claims;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use crate::bulk::Bulky;
 use crate::confinement::Checked;
 use crate::exchange::{Name, Options, Reply, json_of};
 use crate::lanes::Lane;
@@ -42,15 +43,19 @@ async fn list_events(
     State(api): Shared,
     own: Option<Extension<Checked>>,
     Options(query): Options<EventQuery>,
-) -> Reply<EventPage> {
-    let Some(Extension(Checked(id))) = own else {
-        return Ok(Json(api.fleet()?.events(query).await?));
-    };
+) -> Bulky {
+    let (fleet, is_confined) = (api.fleet()?, own.is_some());
     // By id, since an earlier guest of the name may have been another tenant's.
-    let mut page = api.fleet()?.events(EventQuery { guest: Some(id), ..query }).await?;
-    // A request's id may be that of a drain, and lets its holder repeat it.
-    page.events.iter_mut().for_each(|event| event.request_id = None);
-    Ok(Json(page))
+    let guest = own.map(|Extension(Checked(id))| id).or(query.guest);
+    let read = |query| async move {
+        let mut page = fleet.events(query).await?;
+        if is_confined {
+            // A request's id may be that of a drain, and lets its holder repeat it.
+            page.events.iter_mut().for_each(|event| event.request_id = None);
+        }
+        Ok(page)
+    };
+    api.bulk.events(EventQuery { guest, ..query }, read).await
 }
 
 /// Say what happened in a rollout

@@ -20,10 +20,6 @@ use crate::Controller;
 impl GuestService for Controller {
     async fn guest_call(&self, guest: &str, call: GuestCall) -> Result<GuestReply> {
         let deadline = Instant::now() + COMMAND_BUDGET;
-        let _admitted = match call {
-            GuestCall::Command(_) => self.admission.command()?,
-            _ => self.admission.other()?,
-        };
         if let Err(refusal) = self.store.check_loaded() {
             return Box::pin(self.call_by_hearsay(guest, call, deadline, refusal)).await;
         }

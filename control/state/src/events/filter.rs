@@ -6,6 +6,8 @@ use stillpoint_api::{GAP, LogEvent};
 pub struct Filter<'a> {
     pub since: Option<f64>,
     pub guest: Option<&'a str>,
+    /// The ids of further guests that pass for that one.
+    pub kin: &'a [String],
     pub host: Option<&'a str>,
     pub drain: Option<&'a str>,
     pub actor: Option<&'a str>,
@@ -26,7 +28,8 @@ impl Filter<'_> {
         let is_among = |wanted: Option<&str>, names: &[&Option<String>]| {
             wanted.is_none() || names.iter().any(|name| name.as_deref() == wanted)
         };
-        let is_wanted = is_among(self.guest, &[&event.guest, &event.guest_id])
+        let is_kin = event.guest_id.as_ref().is_some_and(|id| self.kin.contains(id));
+        let is_wanted = (is_kin || is_among(self.guest, &[&event.guest, &event.guest_id]))
             && is_among(self.host, &[&event.host, &event.to])
             && is_among(self.drain, &[&event.drain])
             && self.actor.is_none_or(|actor| actor == event.actor)
@@ -36,7 +39,8 @@ impl Filter<'_> {
 
     /// False if nothing passes that has only the words which `may_have` allows.
     pub(super) fn may_pass(&self, may_have: impl Fn(&str) -> bool) -> bool {
-        [self.guest, self.host, self.drain, self.actor].into_iter().flatten().all(&may_have)
+        (self.guest.is_none_or(&may_have) || self.kin.iter().any(|id| may_have(id)))
+            && [self.host, self.drain, self.actor].into_iter().flatten().all(&may_have)
             && (self.kinds.is_empty() || self.kinds.iter().any(|kind| may_have(kind)))
             || self.with_gaps && may_have(GAP)
     }

@@ -85,7 +85,6 @@ impl Host {
         }
         // Ends because each turn goes on to a later try, and the guest remembers only so many.
         let snapshot = loop {
-            let slot = self.snapshots.reserve()?;
             self.until_images_are_hashed(guest, deadline).await?;
             let request = &current.opening(name);
             let is_first = current.after.is_none();
@@ -97,14 +96,16 @@ impl Host {
                     outcome => outcome,
                 }
             };
-            let (hold, host) = match self.stop_for_capture(guest, deadline, hold).await {
-                Ok(Ok(turn)) => break self.capture_snapshot(&asking, &current, slot, turn).await?,
+            let reserve = || self.snapshots.reserve();
+            let (hold, host) = match self.stop_for_capture(guest, deadline, reserve, hold).await {
+                Ok(Ok((turn, slot))) => {
+                    break self.capture_snapshot(&asking, &current, slot, turn).await?;
+                }
                 Ok(Err(Answer::CapturedBefore { epoch, host })) => (epoch, host),
                 Ok(Err(_)) => return Err(took_no_hold()),
                 Err(problem) if problem.code == Code::TooLate => return Err(SnapshotTry::closed()),
                 Err(problem) => return Err(problem),
             };
-            drop(slot);
             self.check_terms(guest, &current, hold).await?;
             let id = snapshot_id(&host, &guest.to_string(), hold);
             if *host != **name {

@@ -20,7 +20,6 @@ fn the_log_shows_a_gap_if_the_ledger_and_a_hosts_disk_and_power_fail_together() 
 }
 
 #[test]
-#[should_panic(expected = "the neighbour's event is dropped")]
 fn one_guests_starts_do_not_crowd_a_neighbours_event_out_of_the_log() {
     play(|scene| async move {
         scene.create_idle("h", A).await;
