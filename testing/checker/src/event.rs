@@ -21,6 +21,7 @@ pub enum Event {
     Migration(MigrationLook),
     Ran(Execution),
     RanUnbroken(Stretches),
+    Arrived(Arrival),
     Fault(Fault),
     /// From this time on, faults have healed or are final, and no migration or snapshot is under
     /// way. A guest's last look after it must show nothing left of the engine.
@@ -39,6 +40,15 @@ pub enum Event {
         guest: String,
         id: String,
     },
+}
+
+/// A copy got the right to run, as a witness on its host saw. No client may ever be shown it there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Arrival {
+    pub guest: String,
+    pub host: String,
+    pub at: Nanos,
+    pub epoch: Epoch,
 }
 
 /// When a call was sent, and when it returned.

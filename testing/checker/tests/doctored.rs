@@ -700,6 +700,19 @@ fn a_restart_needs_leave_and_a_death_and_keeps_the_stops() {
 }
 
 #[test]
+fn a_restart_needs_a_death_on_the_host_where_the_guest_last_arrived_unseen() {
+    let broken_if_dead = |host| {
+        let mut events = restarted();
+        events[1] = fault(host, Harm::HostDied, 30, None);
+        let (guest, host) = ("g".into(), "b".into());
+        events.push(Event::Arrived(Arrival { guest, host, at: 20 * MS, epoch: 1 }));
+        let violations = History { clock: "here".into(), events }.check();
+        Vec::from_iter(violations.iter().map(|it| it.promise))
+    };
+    assert_eq!((broken_if_dead("b"), broken_if_dead("a")), (vec![], vec![P8]));
+}
+
+#[test]
 fn an_operators_recovery_allows_one_new_life_and_no_lost_work() {
     let broken = |later: &[Execution]| {
         let first = Event::Ran(ran("a", (0, 10), (0, 50)));

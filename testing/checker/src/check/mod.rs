@@ -56,6 +56,7 @@ struct Record<'a> {
     migrations: Vec<&'a MigrationLook>,
     executions: Vec<&'a Execution>,
     stretches: Vec<&'a Stretches>,
+    arrivals: Vec<&'a Arrival>,
     missing: Option<&'a Missing>,
     may_restart: bool,
     was_recovered: bool,
@@ -127,6 +128,7 @@ impl History {
                 Event::Migration(it) => records.entry(&it.guest).or_default().migrations.push(it),
                 Event::Ran(it) => records.entry(&it.guest).or_default().executions.push(it),
                 Event::RanUnbroken(it) => records.entry(&it.guest).or_default().stretches.push(it),
+                Event::Arrived(it) => records.entry(&it.guest).or_default().arrivals.push(it),
                 Event::Missing(it) => records.entry(&it.guest).or_default().missing = Some(it),
                 Event::MayRestart { guest } => records.entry(guest).or_default().may_restart = true,
                 Event::Recovered { guest } => {

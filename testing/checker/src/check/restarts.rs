@@ -56,6 +56,9 @@ impl Record<'_> {
         for run in &self.executions {
             lives.entry(run.restarts()).or_default().executions.push(run);
         }
+        for arrival in &self.arrivals {
+            lives.entry(self.life_at(arrival.epoch)).and_modify(|it| it.arrivals.push(arrival));
+        }
         let with_moves = |life| Self { migrations: self.migrations.clone(), ..life };
         lives.into_values().map(with_moves).collect()
     }
@@ -67,7 +70,8 @@ impl Record<'_> {
     /// When and where this life was last known to exist. A sum names no host, and does not count.
     fn last_sign<'r>(&'r self, clock: &'r str) -> Option<(Nanos, &'r str)> {
         let looks = self.looks.iter().map(|look| (look.during.sent(), &*look.host));
-        looks.chain(self.runs_on(clock).map(|run| (run.last_step, &*run.host))).max()
+        let runs = self.runs_on(clock).map(|run| (run.last_step, &*run.host));
+        looks.chain(runs).chain(self.arrivals.iter().map(|it| (it.at, &*it.host))).max()
     }
 }
 

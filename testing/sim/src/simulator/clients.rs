@@ -90,17 +90,17 @@ impl Client {
     }
 
     /// An answer that shows the guest as lost shows no stop, yet a restart keeps the one asked for.
-    pub fn note_unseen_suspension(&self, asked: &api::NewGuest, during: During) {
-        let suspended = Some(api::GuestState::Suspended);
-        if asked.state == suspended && self.created.state == api::GuestState::Lost {
-            self.fleet.stage.record(Event::Call(Call {
-                guest: self.created.id.clone(),
-                request: "its create".into(),
-                during,
-                command: history::Command::Suspend,
-                reply: Reply::Unknown,
-            }));
-        }
+    pub fn note_unseen_stop(&self, asked: &api::NewGuest, sent: Nanos) {
+        let command = match asked.state.filter(|_| self.created.state == api::GuestState::Lost) {
+            Some(api::GuestState::Suspended) => history::Command::Suspend,
+            Some(api::GuestState::Paused) => history::Command::Pause { ttl: None },
+            _ => return,
+        };
+        // A create's hold has this request id, and no pause's time limit.
+        let (request, during) = ("start".into(), During(sent, sent));
+        let guest = self.created.id.clone();
+        let call = Call { guest, request, during, command, reply: Reply::Unknown };
+        self.fleet.stage.record(Event::Call(call));
     }
 
     pub async fn practise(self: Arc<Self>, habit: Habit) {
@@ -186,7 +186,8 @@ impl Client {
         fleet.stage.mark(format_args!("refusal: {:?}", problem.code));
         let has_missed_it = has_left && problem.outcome_unknown();
         if problem.retryable && !has_missed_it && !self.tried_to_delete.load(Relaxed) {
-            fleet.stage.charge(Cost::Setback(format!("a call for {name} was refused: {problem}")));
+            let what = format!("a call for {name} was refused: {problem}");
+            fleet.stage.charge(Cost::Setback(what, sent));
         }
         if matches!(problem.code, Code::Lost | Code::NotFound)
             && !problem.detail.contains("snapshot")

@@ -8,12 +8,16 @@ use stillpoint_handoff::Ticket;
 
 use super::fleet::Fleet;
 use super::local_disks::time_for_larger_memory;
+use super::network::LATEST_MESSAGE;
 
 /// Unless one of its two hosts has a fault, an attempt stops its guest for at most this.
 const LONGEST_STALL: Duration = Duration::from_secs(1);
 
 /// How long two hosts may take to find each other again after a fault.
 const RECONNECT: Nanos = 2_000_000_000;
+
+/// For how long after a fault calls may still be turned away, and moves abort.
+const AFTERMATH: Nanos = 10_000_000_000;
 
 /// Once nothing disturbs it, a copy of a few pages ends within this.
 const LONGEST_COPY: Duration = Duration::from_secs(15);
@@ -30,8 +34,8 @@ pub enum Cost {
     Stall(Stretch),
     /// From an attempt's start on its source, until the seal or the abort.
     Copy(Stretch),
-    /// An attempt that had time aborted, or a call was turned away.
-    Setback(String),
+    /// An attempt that had time aborted, or a call was turned away. It began at that time.
+    Setback(String, Nanos),
     /// A final answer denied what exists, or an acknowledged order, rule or limit did not hold.
     Mistake(String),
     /// The ledger acted on what it had before a loss, and has had no word of since.
@@ -59,6 +63,7 @@ pub fn unexcused(costs: &[(Nanos, Cost)], events: &[Event], fleet: &Fleet) -> Ve
 fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option<String> {
     let (storm, noise, calm_from) = (&fleet.storm, fleet.profile.noise, fleet.profile.calm_from());
     let loses_time = noise.loses_time();
+    let noise_ends = calm_from + LATEST_MESSAGE.as_nanos() as Nanos + RECONNECT;
     let forgot_at = storm.forgettings.lock().first().copied().filter(|first| *first <= at);
     let lost_a_disk = storm.wipes.lock().iter().any(|(_, wiped)| *wiped <= at)
         || faults.iter().any(|it| it.harm.ends_machine() && it.until.is_none());
@@ -73,11 +78,12 @@ fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option
             let hinders = |it: &&Fault| {
                 it.harm != Harm::LedgerForgot && it.from <= call.end && has_lasted(it, call.start)
             };
-            unless(loses_time || faults.iter().any(hinders), what)
+            unless(loses_time && call.start <= noise_ends || faults.iter().any(hinders), what)
         }
         Cost::Stall(stall) => {
             let time = Duration::from_nanos(stall.until - stall.from);
-            let is_excused = loses_time || faults.iter().any(|fault| excuses(fault, stall));
+            let is_excused = loses_time && stall.from <= noise_ends
+                || faults.iter().any(|fault| excuses(fault, stall));
             (time > LONGEST_STALL && !is_excused)
                 .then(|| format!("attempt {} stalled its guest for {time:?}", stall.ticket.attempt))
         }
@@ -100,8 +106,12 @@ fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option
             };
             unless(forgot_at.is_some_and(is_deaf), what)
         }
-        Cost::Setback(what) => (!loses_time && faults.is_empty() && noise.reset == 0)
-            .then(|| format!("without any fault, {what}")),
+        Cost::Setback(what, began) => {
+            let since = began.saturating_sub(AFTERMATH);
+            let is_excused = (loses_time || noise.reset > 0) && since <= noise_ends
+                || faults.iter().any(|it| has_lasted(it, since));
+            (!is_excused).then(|| format!("without a recent fault, {what}"))
+        }
     }
 }
 

@@ -130,10 +130,12 @@ fn run<F: Future<Output = ()> + Send + 'static>(
     });
     let history = History { clock: CLOCK.into(), events: std::mem::take(&mut records.events) };
     records.failures.extend(check(history, deceived_at).iter().map(Violation::to_string));
-    if let Some(words) = records.expected {
+    if let Some(words) = records.expected.first() {
         match records.failures.first() {
             Some(first) if first.contains(words) => {
-                records.failures.retain(|failure| failure.contains("panicked at"));
+                records
+                    .failures
+                    .retain(|it| !records.expected.iter().any(|words| it.contains(words)));
             }
             _ => records.failures.push(format!("the first failure is not \"{words}\"")),
         }

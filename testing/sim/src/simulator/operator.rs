@@ -156,7 +156,7 @@ impl Operator {
             }
         };
         let client = Client::new(self.fleet.clone(), created, stage.since(sent));
-        client.note_unseen_suspension(&guest, stage.since(sent));
+        client.note_unseen_stop(&guest, sent);
         self.clients.lock().push(client.clone());
         Ok(client)
     }
@@ -256,6 +256,7 @@ impl Operator {
         self.fleet.truth.judge_migration(migration);
         let look = MigrationLook::of(migration, self.fleet.stage.since(sent));
         let guest = migration.guest_id.clone();
+        let not_before = self.fleet.truth.start_of(&migration.id);
         let is_kept =
             |it: &Arc<Client>| it.created.id == guest && !it.tried_to_delete.load(Relaxed);
         if migration.outcome == Some(Outcome::Aborted)
@@ -263,11 +264,9 @@ impl Operator {
             && self.clients.lock().iter().any(is_kept)
             && !migration.reason.as_ref().is_some_and(|reason| reason.contains("cordoned"))
         {
-            self.fleet
-                .stage
-                .charge(Cost::Setback(format!("a move aborted: {:?}", migration.reason)));
+            let what = format!("a move aborted: {:?}", migration.reason);
+            self.fleet.stage.charge(Cost::Setback(what, not_before.unwrap_or(sent)));
         }
-        let not_before = self.fleet.truth.start_of(&migration.id);
         self.fleet.stage.record(Event::Migration(MigrationLook { guest, not_before, ..look }));
     }
 

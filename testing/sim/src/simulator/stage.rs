@@ -38,8 +38,8 @@ pub struct Stage {
 #[derive(Default)]
 pub struct Records {
     pub failures: Vec<String>,
-    /// Words of the failure that the script means to cause.
-    pub expected: Option<&'static str>,
+    /// Words of the failure that the script means to cause, and then of those that may follow it.
+    pub expected: Vec<&'static str>,
     pub marks: BTreeSet<String>,
     pub trace: Vec<String>,
     /// How long the ledger had each cleared attempt without an outcome.
@@ -111,11 +111,11 @@ impl Stage {
         self.records.lock().failures.push(what.to_string());
     }
 
-    /// For a script that shows a stated limit. The judges must report this first. What they report
-    /// afterwards does not count, since they build on the promise that it has broken. A panic does.
+    /// For a script that shows a stated limit. The judges must report this first. A further call
+    /// names a failure that follows from it, and any other still counts.
     #[cfg(test)]
     pub fn expect_failure(&self, words: &'static str) {
-        self.records.lock().expected = Some(words);
+        self.records.lock().expected.push(words);
     }
 
     pub fn record(&self, event: Event) {

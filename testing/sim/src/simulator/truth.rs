@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stillpoint_api::{CommandCall, GuestReply, Landed, Migration, NewGuest, Outcome};
-use stillpoint_checker::Nanos;
+use stillpoint_checker::{Arrival, Event, Nanos};
 use stillpoint_handoff::copy::was_deleted;
 use stillpoint_handoff::{AttemptId, Decision, GuestId, Side};
 use stillpoint_runstate::{
@@ -193,6 +193,9 @@ impl Truth {
 
     fn take_right(&self, facts: &mut Facts, copy: &Copy) {
         let (stage, generation) = (&self.stage, copy.state().generation);
+        let (guest, host) = (copy.shape.id.to_string(), copy.host.clone());
+        let (at, epoch) = (stage.now(), copy.state().epoch);
+        stage.record(Event::Arrived(Arrival { guest, host, at, epoch }));
         let is_twin = |other: &Lineage| other.name == copy.shape.name && facts.lives(other);
         let has_twin = facts.guests.values().any(is_twin);
         let old = std::mem::take(facts.lineage(copy.shape.id));

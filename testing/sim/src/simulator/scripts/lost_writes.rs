@@ -202,6 +202,8 @@ fn a_guest_that_is_saved_in_a_later_move_before_its_hold_is_recovered_with_it() 
         scene.fault(Kind::PowerOff, C, ms(100)).await;
         drop(reached);
         assert_eq!(scene.end_of(&id).await.1, Landed::Saved);
+        // The judge of stops knows no hold that a recovery adds.
+        scene.fleet.stage.expect_failure("has the stops [(Some(Pause), ");
         sleep(ms(AUDIT_MS + 10_000)).await;
         assert!(scene.node(A).computer.processes().is_empty());
         let holds = scene.recover_on(B).await.unwrap().holds;

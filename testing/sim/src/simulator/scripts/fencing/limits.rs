@@ -34,6 +34,12 @@ async fn assert_wrong_word_runs_the_guest_twice(scene: Scene, cut_off: &[&str]) 
     let door = scene.node(CONTROLLER).fleet_door().unwrap();
     let answer = door.life.spawn(async move { door.service.fence(A, word).await });
     scene.fleet.stage.expect_failure("may run while pid");
+    // No machine has died, and nobody deletes the old copy.
+    for words in
+        ["was started again, though no", "it was deleted or recovered as lost", "may run by itself"]
+    {
+        scene.fleet.stage.expect_failure(words);
+    }
     answer.await.unwrap().unwrap();
     let running =
         || scene.fleet.copies_of(scene.client.guest).filter(|it| it.inspect(runs)).count();
