@@ -4,7 +4,7 @@
 
 | Excuse | Was | Is |
 | --- | --- | --- |
-| A refused call, or an aborted move | Any earlier fault, or any noise in the run | A fault or noise that lasted until 12 s before the call or move began |
+| A refused call, or an aborted move | Any earlier fault, or any noise in the run | A fault or noise that had not been over for 12 s when the call or move began |
 | A stall of over 1 s, or a snapshot that is taken again | Any noise in the run | Noise, only if the storm was not over |
 | A failure after one that a script expects | Any | Only those that the script names |
 
