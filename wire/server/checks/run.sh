@@ -97,6 +97,10 @@ page() {
         start_lab --hosts 10 --link 40Mbit --host-memory 256MiB
         node "$here/page.cjs"
     )
+    (
+        start_lab --hosts 4
+        node "$here/page-open-bugs.cjs"
+    )
     start_lab --hosts 6 --fence power-off
     node "$here/page-troubles.cjs"
 }

@@ -5,7 +5,6 @@ use std::os::unix::fs::symlink;
 use super::*;
 
 #[tokio::test]
-#[should_panic(expected = "nothing says that its stops cannot be stored")]
 async fn a_host_that_cannot_read_its_file_of_stops_has_a_problem() {
     let lab = Lab::start().await;
     lab.create(small("g")).await;
@@ -15,7 +14,7 @@ async fn a_host_that_cannot_read_its_file_of_stops_has_a_problem() {
     symlink("stops.json", file).unwrap();
     lab.recover(off).await;
     lab.suspend("g").await;
-    let is_told = soon(async || has_a_problem(&lab, B, "stops").await).await;
+    let is_told = within(PATIENCE, async || has_a_problem(&lab, B, "records_damaged").await).await;
     assert!(is_told, "nothing says that its stops cannot be stored");
 }
 

@@ -98,3 +98,33 @@ async fn a_daemon_beside_libvirt_starts_although_its_data_disk_cannot_be_read() 
     let direct = lab.host_client(A).unwrap();
     assert!(soon(async || direct.guest("g").await.is_ok()).await, "the daemon stays down");
 }
+
+#[tokio::test]
+#[should_panic(expected = "its display does not fit")]
+async fn a_host_takes_no_vm_whose_video_memory_exceeds_what_it_offers() {
+    let small = |config: &mut LabConfig| config.host_memory = unit("192MiB");
+    let Some(lab) = lab_for("a large display", small).await else { return };
+    let parts = format!("--memory 128MiB --disk {}", idle_image(&lab, "disk"));
+    let line = format!("guest create g --machine qemu {parts} --device vga,memory=256MiB");
+    assert!(lab.cli(&line).await.code != 0, "its display does not fit");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the last disk has another address")]
+async fn a_disk_keeps_its_address_when_the_one_before_it_is_removed() {
+    let Some(lab) = lab().await else { return };
+    let mut linux = lab.define_vm("g", "shell=1").unwrap();
+    let [middle, last] = ["middle", "last"].map(|name| idle_image(&lab, name));
+    let disks = json!([{"path": middle}, {"path": last}]);
+    linux.disks.extend(serde_json::from_value::<Vec<VmDisk>>(disks).unwrap());
+    lab.create(crate::vm_copies::linux(linux)).await;
+    let ask = "readlink /sys/block/$(ls /sys/block | grep vd | tail -n 1) | cut -d/ -f4";
+    let before = crate::vms::backups::shell(&lab, "g", ask).await;
+    lab.cli("guest shutdown g --force --timeout 0s").await.done();
+    lab.cli(&format!("guest set g --remove-disk {middle}")).await.done();
+    lab.cli("guest start g").await.done();
+    crate::vms::status_once(&lab, "g", |now| now.boots == 2).await;
+    let after = crate::vms::backups::shell(&lab, "g", ask).await;
+    assert!(before.starts_with("0000:") && after.starts_with("0000:"), "{before}, {after}");
+    assert!(before == after, "the last disk has another address");
+}

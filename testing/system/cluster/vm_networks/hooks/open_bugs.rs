@@ -47,7 +47,6 @@ async fn a_change_of_a_cards_filter_keeps_its_port() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a card that a hook plugs in cannot be removed")]
 async fn a_backup_is_restored_without_its_hooks_card() {
     let Some(Rig { lab, folder }) = &Rig::start().await else { return };
     let backups = folder.path().join("backups");

@@ -1,5 +1,7 @@
 //! Whatever dies before a step of a handoff with libvirt, the VM ends with one owner (P9).
 
+mod interruptions;
+
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::AsyncReadExt;
 use tokio::net::{UnixListener, UnixStream};

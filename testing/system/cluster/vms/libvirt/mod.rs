@@ -1,5 +1,6 @@
 //! A domain of a real libvirt keeps its hardware: in its own stream, through an import and in a move.
 
+mod conversions;
 mod drains;
 mod faults;
 mod streams;
@@ -47,12 +48,7 @@ impl Rig {
             return None;
         } else if std::env::var_os(INSIDE).is_none() {
             let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../testing/guest/with-libvirt");
-            let mut again = Command::new(script);
-            again.arg(std::env::current_exe().unwrap()).env(INSIDE, "1");
-            again.args(["--exact", std::thread::current().name().unwrap(), "--nocapture"]);
-            again.arg("--include-ignored");
-            let report = output_of(again.stderr(Stdio::inherit()));
-            assert!(report.contains("ok. 1 passed"), "{report}");
+            run_again_under(Command::new(script).env(INSIDE, "1"));
             return None;
         }
         sh("ip link add up0 up master br0 type veth peer name switch; ip link set switch up");
