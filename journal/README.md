@@ -89,6 +89,9 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [UEFI's variables](uefi-variables.md)
 - [A VM claims its files until it is deleted](claims-on-files.md)
 - [An empty folder proves nothing](missing-folders.md)
+- [Comparing a VM's memory before it runs](comparing-before-go.md)
+- [State that QEMU's stream drops](state-that-the-stream-drops.md)
+- [When libvirt's QEMU refuses to go on](when-libvirt-refuses.md)
 
 ## Drains, rollouts and placement
 
@@ -112,6 +115,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Real memory, and a cgroup for guests](real-memory.md)
 - [Last resorts follow from a typed cause](typed-last-resorts.md)
 - [A lost guest keeps its home](homes-of-lost-guests.md)
+- [Who may go in a rollout](who-may-go-in-a-rollout.md)
 
 ## Failures, fences and snapshots
 
@@ -133,6 +137,8 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [One decision for each cut, and requests that outlive the ledger](warrants.md)
 - [What a successor inherits](what-a-successor-inherits.md)
 - [Archives of requests](archives-of-requests.md)
+- [What a host makes of a damaged file](damaged-records.md)
+- [What a recovery inherits](what-a-recovery-inherits.md)
 
 ## The ledger
 
