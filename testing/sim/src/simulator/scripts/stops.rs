@@ -7,6 +7,7 @@ mod limits;
 mod patches;
 mod repeats;
 mod reports;
+mod site;
 mod successors;
 
 use stillpoint_runstate::{Answer, Command, DOUBT_HOLDER, Epoch};
