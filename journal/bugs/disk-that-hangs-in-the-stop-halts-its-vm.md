@@ -14,4 +14,7 @@ It shows `executing: false`, and nothing is lost.
 drain lifts it. Freezing the vCPUs' threads from outside can catch one with QEMU's big lock. What should work is for the supervisor to serve the disks over NBD, and fail a request that hangs in a
 stop. That puts it in the path of every request, and must order the retry behind a write that may still land. It was not built.
 
+**Tried,** on bare QEMU, once vCPUs could be [parked](../making-a-vm-still.md). Park them, let the disks run dry, have QEMU flush each through an NBD export, and only then send `stop`. Every step before that can be given up.
+With a guest that wrote all the time, 0 of 20 such stops used the disk, against 20 of 20 with parking alone. It was not built: every VM would need parking, and a lasting export on the one NBD server that backups and moves now start and stop.
+
 **Test.** `cluster::vms::faults::a_vm_runs_on_if_its_disk_hangs_only_when_it_is_stopped`, which is expected to fail.

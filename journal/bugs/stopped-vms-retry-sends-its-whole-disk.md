@@ -11,7 +11,6 @@ before that has no such stamp, since another write could leave its time as it is
 
 **Test.** `a_stopped_vms_retry_sends_only_the_rest_of_its_disk`, and `a_stopped_vms_retry_sends_what_a_tool_has_written_meanwhile`.
 
-**Left.** Renaming changes the ctime, so a try that had already copied the whole disk spares the next nothing. A program that had written the image through a mapping before the move,
-and goes on doing so, may not change it. Such a program would also corrupt a running VM's move.
+**Left.** Renaming changes the ctime, so a try that had already copied the whole disk spares the next nothing. [Writes through a mapping](retry-skips-writes-through-a-mapping.md) needed a later fix.
 
 **Cost.** A source keeps the debt between tries, and reads each file's stamp. Not timed.
