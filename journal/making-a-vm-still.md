@@ -36,7 +36,7 @@ These ran on bare QEMU 10.0.2, under emulation.
 - **Our own readers would keep the disks wet,** so a stop makes backups and copies wait with their next request.
 - **QEMU's limit on writes holds a step back without waking any thread.** While a move sets one, stops repeat until the count of requests stands.
 - **A harvest changes all exports under one hold,** and leaves the guest ten times as long to run. The hold counts as a stall, and is given up after a part of the blackout limit.
-- **Without `ptrace`** nothing can be parked. A drain then waits until the ATA drives have had no dangerous command for 20 ms. No test runs that path.
+- **Without `ptrace`** nothing can be parked. A drain then waits until the ATA drives have had no dangerous command for a second. With 20 ms, a Linux that trimmed in a loop hung at its third pause. No test runs that path, which still has a gap.
 
 ## Looking again
 

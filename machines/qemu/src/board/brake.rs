@@ -29,8 +29,9 @@ const RESTS: (Duration, Duration) = (Duration::from_micros(20), Duration::from_m
 const GUARDS_WITHIN: Duration = Duration::from_secs(3);
 /// A main loop that waits so long for a lock may be waiting for a parked vCPU.
 const STUCK_AFTER: Duration = Duration::from_millis(250);
-/// Where nothing can be parked: for how long no ATA drive must have had a command that can hang.
-const CALM: Duration = Duration::from_millis(20);
+/// Where nothing can be parked: for how long no ATA drive must have had a command that can hang,
+/// and for how long of that it is watched just before.
+const CALM: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(20));
 /// A stop lets the guest run on for so long, to find it where it can be saved.
 const CD_COMMANDS_END_WITHIN: Duration = Duration::from_millis(100);
 
@@ -67,6 +68,8 @@ pub struct Brake {
     /// Set while local disks are copied, so that a stop leaves what [`Self::has_stayed_still`] needs.
     pub is_watched: AtomicBool,
     counted: Mutex<Option<u64>>,
+    /// The sum of the ATA drives' counts, and when it was first seen unless it is zero.
+    ata_steps: Mutex<(u64, Option<Instant>)>,
     /// A stop takes it, so that the readers of QEMU's exports ask for nothing more meanwhile.
     pub turn: Arc<RwLock<()>>,
 }
@@ -83,8 +86,20 @@ impl Brake {
             .map(|(id, it)| (id, if it.cdrom { "rd_operations" } else { "unmap_operations" }))
             .collect();
         let qemu = drives.first().map(|_| qemu);
-        let (has_limit, is_watched, counted, turn) = Default::default();
-        Self { signals, qemu, vcpus, has_steps, ata, ide_cds, has_limit, is_watched, counted, turn }
+        let (has_limit, is_watched, counted, ata_steps, turn) = Default::default();
+        Self {
+            signals,
+            qemu,
+            vcpus,
+            has_steps,
+            ata,
+            ide_cds,
+            has_limit,
+            is_watched,
+            counted,
+            ata_steps,
+            turn,
+        }
     }
 
     pub fn without_disks(signals: Arc<Signals>) -> Self {
@@ -270,11 +285,16 @@ impl Brake {
                 let disk = all.as_array()?.iter().find(|it| it["qdev"] == *id)?;
                 disk["stats"][*counter].as_u64()
             };
-            io::Result::Ok(Vec::from_iter(self.ata.iter().map(of)))
+            io::Result::Ok(self.ata.iter().filter_map(of).fold(0, u64::wrapping_add))
         };
         let (before, in_flight) = (count()?, requests_of(qemu));
-        std::thread::sleep(CALM);
-        Ok(!in_flight.iter().any(is_under_way) && count()? == before)
+        std::thread::sleep(CALM.1);
+        let (has_ended, steps) = (!in_flight.iter().any(is_under_way), count()?);
+        let seen = &mut *self.ata_steps.lock();
+        if seen.0 != steps {
+            *seen = (steps, Some(Instant::now()));
+        }
+        Ok(has_ended && steps == before && seen.1.is_none_or(|at| at.elapsed() > CALM.0))
     }
 }
 

@@ -43,7 +43,8 @@ impl Runner<'_> {
     /// An ATA controller keeps a failed request through a reset, and then repeats it on other sectors.
     /// So it is repeated first, to nowhere. The guest never learns of that, and was promised nothing.
     ///
-    /// Returns whether a reset may follow. That must wait while QEMU cannot have its images.
+    /// Returns whether a reset may follow. That must wait while QEMU cannot have its images,
+    /// and where no vCPU can be parked, until the real disk has taken the request.
     pub(super) fn end_failed_requests(&mut self) -> io::Result<bool> {
         let mut drives = self.shared.files.lock().drives.clone();
         drives.retain(|it| matches!(bus_of(it), DiskBus::Ide | DiskBus::Sata));
@@ -65,15 +66,24 @@ impl Runner<'_> {
             undo.push(("blockdev-del", json!({"node-name": name})));
         }
         let began = Instant::now();
-        self.brake.park(&mut self.qmp, &|| began.elapsed() > PARKS_WITHIN);
+        let is_parked = self.brake.park(&mut self.qmp, &|| began.elapsed() > PARKS_WITHIN);
+        if !is_parked {
+            // The guest will run for a moment, so it needs its real disks, and the right to run.
+            for (command, arguments) in undo.drain(..) {
+                self.qmp.call(command, arguments)?;
+            }
+            if self.pass.is_none() {
+                return Ok(false);
+            }
+        }
         let has_run = self.have_images_taken("cont", json!({}))?;
         self.brake.stop(&mut self.qmp, &|| false)?;
         for (command, arguments) in undo {
             self.qmp.call(command, arguments)?;
         }
-        // No vCPU has run, whatever these say.
+        // They are of the boot that is about to end.
         while self.qmp.next_event().is_some() {}
-        Ok(has_run)
+        Ok(has_run && (is_parked || !self.has_failed_on_ata()?))
     }
 
     fn has_failed_on_ata(&mut self) -> io::Result<bool> {

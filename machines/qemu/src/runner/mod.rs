@@ -334,6 +334,11 @@ impl<'a> Runner<'a> {
         if self.needs_reset {
             self.reset()?;
         }
+        if self.needs_reset {
+            self.note_refusal();
+            self.leave();
+            return Ok(());
+        }
         if self.is_before_boot {
             clock::set(&mut self.qmp, self.shared.zone_s.load(SeqCst))?;
         }

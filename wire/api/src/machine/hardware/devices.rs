@@ -46,7 +46,7 @@ pub struct Device {
     /// Of a virtio_scsi. By default one for each vCPU.
     #[serde(default, skip_serializing_if = "is_default")]
     pub queues: Option<u8>,
-    /// The thread that serves a virtio_scsi. Devices with the same number share one.
+    /// The thread that libvirt gives a virtio_scsi after an export. Stillpoint starts none.
     #[serde(default, skip_serializing_if = "is_default")]
     pub io_thread: Option<u8>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -260,7 +260,7 @@ pub struct DiskDevice {
     pub queues: Option<u8>,
     #[serde(skip_serializing_if = "is_default")]
     pub queue_size: Option<u16>,
-    /// The thread that serves a virtio disk. Devices with the same number share one.
+    /// The thread that libvirt gives a virtio disk after an export. Stillpoint starts none.
     #[serde(skip_serializing_if = "is_default")]
     pub io_thread: Option<u8>,
     /// It has no write cache, so every write is flushed.
