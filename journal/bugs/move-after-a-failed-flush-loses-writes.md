@@ -9,6 +9,7 @@ A VM also moved after its shared block device had failed the guest's flush, alth
 And the kernel tells only the caller that a device's flush has failed, which was QEMU.
 
 **Fix.** When QEMU reports a failed write or flush, the supervisor flushes that disk itself, and remembers a failure. A move of a VM with such a shared or cached disk is refused as it begins.
+The final pause flushes the cached disks too, which shows a failed write-back that no guest has met yet.
 
 **Not noticed.** A block device that fails one flush, and takes ours a moment later. QEMU's event does not tell a flush from a write, and a refusal after every failed write would keep VMs on sick hosts.
 

@@ -53,7 +53,7 @@ mod takeover;
 
 pub use definition::hook;
 pub use files::compressed::growth_of;
-pub use files::{base_cards, identity, inspection, whereabouts};
+pub use files::{ages, base_cards, identity, inspection, whereabouts};
 pub use process::confine::FIRST_ARGUMENTS;
 pub use process::launch;
 

@@ -143,6 +143,9 @@ impl Host {
         let Ok(status) = timeout_at(deadline, copy.machine.status()).await.map_err(late)? else {
             return Ok(());
         };
+        if status.state.is_off() {
+            self.check_ages(copy.machine.shape(), deadline).await?;
+        }
         let noted = self.registry.lock().with_noted_ids(copy.machine.shape());
         let Some((vm, has_more)) = noted else { return Ok(()) };
         // A supervisor of 0.5.1 checks no image.

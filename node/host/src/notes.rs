@@ -104,6 +104,8 @@ pub struct Notes {
     pub disk_rests: Recent<DiskSet, Rest>,
     /// Where the volume was mounted that had each folder of VMs' shared images.
     pub mount_points: Recent<String, String>,
+    /// The count that each of those folders is known to have, by the key of its age.
+    pub folder_ages: Recent<String, u64>,
     /// Of VMs whose definitions lack them.
     pub disk_ids: Recent<GuestId, FoundIds>,
     /// Those that heartbeats have named, newest first, since the configured ones may be gone.

@@ -2,7 +2,9 @@
 //!
 //! A file can be replaced while a VM has it open, and another can lie under a volume that is not
 //! mounted yet. A disk's identity shows the latter. But not every image has one, and a copied folder has
-//! the same, so the host also remembers on which mount it has seen each folder.
+//! the same, so the host also remembers on which mount it has seen each folder, and at which age.
+
+mod ages;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -24,11 +26,21 @@ use crate::registry::Registry;
 const LOOK_EVERY: Duration = Duration::from_secs(30);
 pub(crate) const ANSWERS_WITHIN: Duration = Duration::from_secs(10);
 
+/// For a look at a VM's folders.
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    /// Somebody waits for it, so it writes only for an operator's word.
+    Check,
+    Use,
+    Arrival,
+}
+
 /// A folder that holds one of a VM's images.
 pub struct ImageFolder {
     pub path: String,
     pub mount_point: String,
     pub is_local: bool,
+    pub is_written: bool,
     /// The image has the VM's.
     pub has_lock: bool,
     /// An operator has left their word in it.
@@ -40,6 +52,22 @@ pub struct ImageFolder {
 pub trait VmFiles: Send + Sync {
     /// It uses up any file named `word` in them.
     async fn image_folders(&self, vm: &Shape, word: String) -> io::Result<Vec<ImageFolder>>;
+
+    /// A key that only a copy at the same path shares, and a count that rises while the host has a VM
+    /// there. A copy of its files has no count, and a folder without a mark has neither.
+    async fn age_of(
+        &self,
+        folder: String,
+        host: String,
+    ) -> io::Result<Option<(String, Option<u64>)>>;
+
+    /// If it has that key, and at least that count or an operator's word. Returns a durable count.
+    async fn advance_age(
+        &self,
+        folder: &ImageFolder,
+        host: String,
+        known: (String, u64),
+    ) -> io::Result<u64>;
 
     /// A disk whose path leads to another file than the one that this copy has open.
     async fn replaced_disk(&self, copy: &dyn Machine) -> io::Result<Option<String>>;
@@ -120,8 +148,11 @@ impl Host {
             return Ok(());
         }
         let is_new = matches!(origin, Origin::New { is_successor: false, .. });
-        let folders = timeout(ANSWERS_WITHIN, self.note_image_folders(vm, false)).await.ok();
-        for folder in self.answer_of_storage(folders)?.iter().filter(|it| it.is_local || !is_move) {
+        let folders =
+            timeout(ANSWERS_WITHIN, self.note_image_folders(vm, Occasion::Check)).await.ok();
+        let folders = self.answer_of_storage(folders)?;
+        for (folder, flaw) in folders.iter().filter(|it| it.0.is_local || !is_move) {
+            self.refuse_for_age(folder, *flaw)?;
             // Whoever defines a VM means the volume that has been mounted there since.
             let is_meant = |former: &String| is_new && folder.lies_over(former);
             if let Some(former) = self.former_mount_of(folder).filter(|it| !is_meant(it)) {
@@ -138,16 +169,30 @@ impl Host {
         Ok(())
     }
 
+    /// For a stopped VM, whose process checks the mounts by itself.
+    pub(crate) async fn check_ages(&self, vm: &Shape, deadline: Instant) -> Result<()> {
+        let folders = timeout_at(deadline, self.note_image_folders(vm, Occasion::Check)).await;
+        let folders = folders.map_err(|_| Problem::unsent("the VM's storage does not answer"))?;
+        let folders = self.answer_of_storage(Some(folders))?;
+        folders.iter().try_for_each(|(folder, flaw)| self.refuse_for_age(folder, *flaw))
+    }
+
     /// Once a process has opened them. A start is answered only when no power cut can make the host
     /// forget them, unless its disk is sick. A move does not wait.
     pub(crate) async fn remember_image_folders(&self, vm: Shape, has_moved_in: bool) {
         let (this, (done, noted)) = (self.shared(), oneshot::channel());
-        spawn(async move { done.send(this.note_image_folders(&vm, has_moved_in).await) });
+        let occasion = if has_moved_in { Occasion::Arrival } else { Occasion::Use };
+        spawn(async move { done.send(this.note_image_folders(&vm, occasion).await) });
         let stored = async {
             let folders = noted.await.ok()?.ok()?;
+            let ages = self.registry.lock().notes.folder_ages.clone();
             let is_stored = |Registry { notes, stored_notes: stored, .. }: &Registry| {
                 let has = |path| stored.mount_points.get(path) == notes.mount_points.get(path);
-                stored.local_mark == notes.local_mark && folders.iter().all(|it| has(&it.path))
+                let has_age =
+                    |(key, count): &(String, u64)| stored.folder_ages.get(key) >= Some(count);
+                stored.local_mark == notes.local_mark
+                    && folders.iter().all(|it| has(&it.0.path))
+                    && ages.newest_first().take(folders.len()).all(has_age)
             };
             self.until(|registry| is_stored(registry).then_some(())).await;
             Some(())
@@ -158,15 +203,16 @@ impl Host {
     }
 
     /// Remembers the mounts of those that are proven. That a volume has gone for good takes an
-    /// operator's word, or a VM that `has_moved_in` onto shared files.
+    /// operator's word, or a VM that has moved in onto shared files. Each comes with any flaw in its age.
     async fn note_image_folders(
         &self,
         vm: &Shape,
-        has_moved_in: bool,
-    ) -> io::Result<Vec<ImageFolder>> {
+        occasion: Occasion,
+    ) -> io::Result<Vec<(ImageFolder, Option<&'static str>)>> {
         let Some(files) = self.vm_files().filter(|_| vm.machine.is_some()) else {
             return Ok(Vec::new());
         };
+        let has_moved_in = occasion == Occasion::Arrival;
         let folders = files.image_folders(vm, self.word_of_acceptance()).await?;
         for folder @ ImageFolder { path, mount_point, .. } in &folders {
             let gone = self.former_mount_of(folder).filter(|it| !folder.lies_over(it));
@@ -181,7 +227,12 @@ impl Host {
                 });
             }
         }
-        Ok(folders)
+        let mut judged = Vec::new();
+        for folder in folders {
+            let flaw = self.follow_age(files, &folder, occasion != Occasion::Check).await?;
+            judged.push((folder, flaw));
+        }
+        Ok(judged)
     }
 
     /// For VMs that an earlier daemon started, and those that have opened their files anew.
@@ -190,7 +241,7 @@ impl Host {
             let copies =
                 Vec::from_iter(self.registry.lock().copies().map(|it| it.machine.shape().clone()));
             for vm in &copies {
-                let _ = self.note_image_folders(vm, false).await;
+                let _ = self.note_image_folders(vm, Occasion::Use).await;
                 self.measure_growth(vm).await;
             }
             sleep(LOOK_EVERY).await;

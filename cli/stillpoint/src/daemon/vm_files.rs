@@ -11,6 +11,7 @@ use stillpoint_host::{ImageFolder, VmFiles};
 use stillpoint_machine::{Machine, Shape};
 use stillpoint_os::try_on_thread;
 use stillpoint_protocol::BaseReport;
+use stillpoint_qemu::ages::Age;
 use stillpoint_qemu::base_cards::{self, Carded};
 use stillpoint_qemu::definition::Policy;
 use stillpoint_qemu::whereabouts::{self, Place};
@@ -34,7 +35,7 @@ fn report(Carded { path, digest, bytes, was_brought, is_in_use }: Carded) -> Bas
 impl VmFiles for RealFiles {
     async fn image_folders(&self, shape: &Shape, word: String) -> io::Result<Vec<ImageFolder>> {
         let (vm, id) = (Vm::shown(&shape.machine).unwrap_or_default(), shape.id.0);
-        let describe = move |Place { folder, mount_point, is_local, has_lock }| {
+        let describe = move |Place { folder, mount_point, is_local, is_written, has_lock }| {
             let word = folder.join(&word);
             let is_accepted = word.exists();
             // On a read-only volume it stays, and goes on speaking for that one.
@@ -43,6 +44,7 @@ impl VmFiles for RealFiles {
                 path: folder.display().to_string(),
                 mount_point: mount_point.display().to_string(),
                 is_local,
+                is_written,
                 has_lock,
                 is_accepted,
             }
@@ -50,6 +52,33 @@ impl VmFiles for RealFiles {
         let policy = self.0.clone();
         on_thread(move || whereabouts::places(&vm, id, &policy).into_iter().map(describe).collect())
             .await
+    }
+
+    async fn age_of(
+        &self,
+        folder: String,
+        host: String,
+    ) -> io::Result<Option<(String, Option<u64>)>> {
+        on_thread(move || {
+            let Some(age) = Age::of(folder.as_ref(), &host)? else { return Ok(None) };
+            Ok(Some((age.key.clone(), age.count()?)))
+        })
+        .await?
+    }
+
+    async fn advance_age(
+        &self,
+        folder: &ImageFolder,
+        host: String,
+        (key, least): (String, u64),
+    ) -> io::Result<u64> {
+        let (path, is_accepted) = (folder.path.clone(), folder.is_accepted);
+        on_thread(move || match Age::of(path.as_ref(), &host)?.filter(|it| it.key == key) {
+            Some(age) if is_accepted => age.accept().and_then(|()| age.advance(least)),
+            Some(age) if age.count()? >= Some(least) => age.advance(least),
+            _ => Err(io::Error::other("its folder has just been replaced")),
+        })
+        .await?
     }
 
     async fn replaced_disk(&self, copy: &dyn Machine) -> io::Result<Option<String>> {

@@ -26,7 +26,7 @@ fn label_of(image: &File) -> Option<String> {
 }
 
 /// The ids in the mark. An operator may have added some.
-fn read_mark(folder: &File) -> io::Result<Vec<String>> {
+pub(super) fn read_mark(folder: &File) -> io::Result<Vec<String>> {
     let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::NOCTTY;
     let mut text = String::new();
     match open_beneath(folder, FOLDER_MARK.as_ref(), flags, Mode::empty()) {

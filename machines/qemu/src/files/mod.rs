@@ -1,5 +1,6 @@
 //! Opens a VM's files within the folders that the host allows.
 
+pub mod ages;
 pub mod base_cards;
 pub mod bases;
 pub mod blocks;

@@ -18,6 +18,7 @@ pub struct Place {
     pub folder: PathBuf,
     pub mount_point: PathBuf,
     pub is_local: bool,
+    pub is_written: bool,
     pub has_lock: bool,
 }
 
@@ -55,7 +56,8 @@ pub fn places(vm: &Vm, id: u128, policy: &Policy) -> Vec<Place> {
         let path = if path.is_symlink() { path.canonicalize().ok()? } else { path };
         let mount_point =
             Some(mount_point_of(&path)?).filter(|it| it.starts_with(&top)).unwrap_or(top);
-        Some(Place { folder: path.parent()?.into(), mount_point, is_local, has_lock })
+        let (folder, is_written) = (path.parent()?.into(), image.is_written());
+        Some(Place { folder, mount_point, is_local, is_written, has_lock })
     });
     places.collect()
 }

@@ -118,7 +118,7 @@ impl Copying {
     fn settle_under(&self, hold: Epoch) -> Result<()> {
         let Self { shared, departure } = self;
         departure.await_under(hold, |course| course.halt_under(hold).map(drop))?;
-        self.flush_shared_images()?;
+        self.flush_images()?;
         departure.await_under(hold, |course| course.halt_under(hold)?.has_saved.then_some(()))?;
         let memory =
             shared.if_compared(|| shared.ram.read().sum()).map_err(MachineError::Failed)?;
@@ -174,11 +174,12 @@ impl Copying {
     }
 
     /// QEMU's stop has flushed them, but does not say whether that failed.
-    fn flush_shared_images(&self) -> Result<()> {
+    fn flush_images(&self) -> Result<()> {
         if !self.shared.has_run.load(SeqCst) {
             return Ok(());
         }
-        let drives = self.shared.files.lock().shared_writable_drives();
+        let mut drives = self.shared.files.lock().drives.clone();
+        drives.retain(|it| it.needs_sound_flushes());
         let flush = |index: usize| drives[index].flush().map_err(cannot("flush the VM's disks"));
         self.departure.tracker()?.ram().spread(drives.len(), &flush)
     }

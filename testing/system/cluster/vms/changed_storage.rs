@@ -27,6 +27,53 @@ async fn lab_with_a_vm_in_a_pool() -> Option<(Lab, String)> {
     Some((lab, pool))
 }
 
+fn swap_for_a_copy(folder: &str) {
+    let right = format!("{folder}.right");
+    fs::rename(folder, &right).unwrap();
+    copy(right, folder);
+}
+
+async fn assert_needs_acceptance(lab: &Lab, host: &str) {
+    let refusal = boot_afresh(lab, "g", on_host(host)).await.expect_err("the old folder boots");
+    assert!(refusal.detail.contains(&format!(".accept-{host}")), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_copy_of_a_shared_folder_boots_on_no_host_until_it_is_accepted() {
+    let Some((lab, pool)) = lab_with_a_vm_in_a_pool().await else { return };
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    swap_for_a_copy(&pool);
+    lab.undo(cut).await.unwrap();
+    lab.assert_lost("g").await;
+    assert_needs_acceptance(&lab, A).await;
+    assert_needs_acceptance(&lab, B).await;
+    fs::write(format!("{pool}/.accept-{A}"), "").unwrap();
+    boot_afresh(&lab, "g", on_host(A)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_stopped_vm_starts_on_a_copy_of_its_shared_folder_only_once_that_is_accepted() {
+    let Some((lab, pool)) = lab_with_a_vm_in_a_pool().await else { return };
+    lab.cli(STOP).await.done();
+    swap_for_a_copy(&pool);
+    lab.cli("guest start g").await.assert_fails(3, "is a copy");
+    fs::write(format!("{pool}/.accept-{A}"), "").unwrap();
+    lab.cli("guest start g").await.done();
+}
+
+#[tokio::test]
+async fn a_shared_volume_that_is_rolled_back_to_before_a_vms_start_does_not_boot() {
+    let Some((lab, pool)) = lab_with_a_vm_in_a_pool().await else { return };
+    let cut = lab.fault(FaultKind::PowerOff, A).await;
+    // Every file that stays is the very same.
+    _ = fs::remove_dir_all(format!("{pool}/.stillpoint-ages"));
+    lab.undo(cut).await.unwrap();
+    lab.assert_lost("g").await;
+    assert_needs_acceptance(&lab, A).await;
+    fs::write(format!("{pool}/.accept-{A}"), "").unwrap();
+    boot_afresh(&lab, "g", on_host(A)).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_stopped_vm_starts_on_an_older_local_folder_once_that_is_accepted() {
     let Some(lab) = lab().await else { return };

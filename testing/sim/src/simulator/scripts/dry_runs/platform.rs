@@ -76,6 +76,14 @@ impl VmPlatform for Bare {
 
 #[async_trait::async_trait]
 impl VmFiles for Bare {
+    async fn age_of(&self, _: String, _: String) -> io::Result<Option<(String, Option<u64>)>> {
+        Ok(None)
+    }
+
+    async fn advance_age(&self, _: &ImageFolder, _: String, _: (String, u64)) -> io::Result<u64> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     async fn image_folders(&self, _: &Shape, _: String) -> io::Result<Vec<ImageFolder>> {
         Ok(Vec::new())
     }
