@@ -35,7 +35,8 @@ These ran on bare QEMU 10.0.2, under emulation.
 - **A stop that takes too long is given up under the same pass.** Giving the pass back first would let the next pause be granted while a disk still works.
 - **Our own readers would keep the disks wet,** so a stop makes backups and copies wait with their next request.
 - **QEMU's limit on writes holds a step back without waking any thread.** While a move sets one, stops repeat until the count of requests stands.
-- **A harvest changes all exports under one hold,** and leaves the guest ten times as long to run. The hold counts as a stall, and is given up after a part of the blackout limit.
+- **A harvest changes all exports under one hold,** and leaves the guest ten times as long to run. The hold counts as a stall. The first try is given up after 100 ms, and the next waits for the disks, as the drain itself would.
+  At first no try lasted over 0.5 s. A tester then showed that a VM with an idle CD and a long queue on another disk was never backed up, and was held again and again.
 - **Without `ptrace`** nothing can be parked. A drain then waits until the ATA drives have had no dangerous command for a second. With 20 ms, a Linux that trimmed in a loop hung at its third pause. No test runs that path, which still has a gap.
 
 ## Looking again

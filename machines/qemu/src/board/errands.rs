@@ -14,10 +14,10 @@ use crate::process::disks::{is_under_way, requests_of};
 use crate::process::qmp::{Qmp, refused};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
-/// For how long a guest that is not moving may be kept back for a drain.
-const LONGEST_PARKING: Duration = Duration::from_secs(1);
-/// The first try gets this part of the limit. Each further one gets twice as much, up to a half.
-const FIRST_TRIES_IN_A_LIMIT: u32 = 16;
+/// The first try at a drain keeps the guest back for so long at most, or a third of its blackout limit.
+const FIRST_PARKING: Duration = Duration::from_millis(100);
+/// A busy disk's queue may always take longer, and the drain itself would wait for that too.
+const LATER_PARKING: Duration = Duration::from_secs(10);
 
 /// An error means that QEMU is of no further use.
 type Errand = Box<dyn FnOnce(&mut Qmp) -> io::Result<()> + Send>;
@@ -71,8 +71,8 @@ impl Errands {
         is_over: &dyn Fn() -> bool,
         work: impl FnOnce(&mut Qmp) -> io::Result<T> + Send + 'static,
     ) -> io::Result<(T, Duration)> {
-        let limit = self.signals.throttle.patience().unwrap_or(Duration::MAX).min(LONGEST_PARKING);
-        let (mut work, mut within) = (Some(work), limit / FIRST_TRIES_IN_A_LIMIT);
+        let limit = self.signals.throttle.patience().unwrap_or(Duration::MAX);
+        let (mut work, mut within) = (Some(work), FIRST_PARKING.min(limit / 3));
         loop {
             let (brake, mut done) = (self.brake(), None);
             let tried = self.run(move |qmp| {
@@ -86,9 +86,9 @@ impl Errands {
                 Err(_) if is_over() => return Err(Error::other("a disk does not come to rest")),
                 Err(work) => work,
             };
-            std::thread::sleep(within);
+            std::thread::sleep(FIRST_PARKING);
             self.await_disks(is_over)?;
-            within = (2 * within).min(limit / 2);
+            within = LATER_PARKING;
         }
     }
 
