@@ -92,6 +92,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [Comparing a VM's memory before it runs](comparing-before-go.md)
 - [State that QEMU's stream drops](state-that-the-stream-drops.md)
 - [When libvirt's QEMU refuses to go on](when-libvirt-refuses.md)
+- [Making a VM still](making-a-vm-still.md)
 
 ## Drains, rollouts and placement
 
