@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stillpoint_api::OldestHold;
-use stillpoint_protocol::{Heartbeat, Inventory, Pulse, Role, digest};
+use stillpoint_protocol::{GuestFacts, Heartbeat, Inventory, Pulse, Role, digest};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
@@ -19,6 +19,17 @@ use crate::strays::StrayWatch;
 /// Longer than a controller takes to restart.
 const UNHEARD_AFTER: Duration = Duration::from_secs(5);
 const MAX_FORMER_CONTROLLERS: usize = 4;
+/// Of the deleted VMs' definitions in one inventory, which must fit a message.
+const GRAVES_BYTES: usize = 1 << 20;
+
+/// The oldest lose their definitions, which only tell a repeat of their creates from another request.
+fn shorten(graves: &mut [GuestFacts]) {
+    let mut bytes = 0;
+    for grave in graves.iter_mut().rev() {
+        bytes += grave.machine.as_ref().map_or(0, String::len);
+        grave.machine.take_if(|_| bytes > GRAVES_BYTES);
+    }
+}
 
 impl Host {
     pub(crate) async fn beat(self: Arc<Self>) {
@@ -161,6 +172,7 @@ impl Host {
             unfinished_snapshots: self.snapshots.unfinished(),
             record: registry.notes.record.digests(name),
             has_all_revocations: registry.has_all_revocations,
+            lacks_revocations: registry.notes.lacks_revocations,
             stored_cordon: cordon.filter(|_| is_stored),
             unstored_cordon: cordon.filter(|_| !is_stored && self.disk_lag() >= DISK_PATIENCE),
             is_unheard: self.unheard_since.lock().is_some_and(|it| it.elapsed() >= UNHEARD_AFTER),
@@ -169,6 +181,27 @@ impl Host {
             reboot_obstacle: None,
             staying: Default::default(),
         };
-        registry.notes.witnessed.add_to(own)
+        let mut inventory = registry.notes.witnessed.add_to(own);
+        shorten(&mut inventory.graves);
+        inventory
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stillpoint_handoff::GuestId;
+
+    use super::*;
+
+    #[test]
+    fn all_graves_fit_a_message_however_long_their_definitions() {
+        let grave = |id| {
+            let (id, name, machine) = (GuestId(id), "n".repeat(63), Some("\"".repeat(96 << 10)));
+            GuestFacts { id, name, vcpus: 1, memory_bytes: 1, machine }
+        };
+        let mut graves = Vec::from_iter((0..256).map(grave));
+        shorten(&mut graves);
+        assert!(serde_json::to_vec(&graves).unwrap().len() < 4 << 20);
+        assert_eq!(graves.last(), Some(&grave(255)));
     }
 }

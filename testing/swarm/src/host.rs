@@ -299,6 +299,7 @@ impl HostService for LightHost {
             stored_cordon: state.record.cordon_stamp(&self.name),
             unstored_cordon: None,
             has_all_revocations: false,
+            lacks_revocations: false,
             is_unheard: false,
             lost_heartbeat: None,
             is_going_down: false,

@@ -255,6 +255,9 @@ pub struct Inventory {
     /// A pulse has told this run of the daemon so. No revocation has succeeded without it since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_all_revocations: bool,
+    /// It has lost its revocations, and no ledger that has them all has answered it since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_revocations: bool,
     /// The stamp of its own entry, if that cordons it and is on its disk.
     pub stored_cordon: Option<u64>,
     /// The same stamp, if the host obeys it and its disk is too sick to take it.

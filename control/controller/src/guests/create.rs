@@ -4,14 +4,15 @@ use std::ops::Range;
 use std::time::Duration;
 
 use stillpoint_api::{
-    Code, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm, Workload,
+    Code, DeviceModel, Guest, GuestState, MachineKind, NewGuest, Problem, Result, Rules, Size, Vm,
+    Workload,
 };
 use stillpoint_handoff::{GuestId, Incarnation};
 use stillpoint_protocol::{BEGIN_WITHIN, COMMAND_BUDGET, GuestFacts, HostClient, HostTime};
 use stillpoint_runstate::Stops;
 use stillpoint_state::guests::life::set_life;
 use stillpoint_state::guests::{graves, time_to_fill};
-use stillpoint_state::key::{Key, hash};
+use stillpoint_state::key::{Key, hash, hash_with};
 use stillpoint_state::placement::{
     Demand, Place, Wish, check_takes, check_takes_over, claim_addresses, claim_disks, complete,
 };
@@ -71,6 +72,19 @@ pub(super) fn terms_of(new: &NewGuest) -> u32 {
 /// A hash of what a change of the VM can replace.
 fn definition_of(new: &NewGuest) -> Option<u32> {
     Some(hash(&serde_json::json!([new.vcpus, new.memory.0, new.vm.as_ref()?]).to_string()) as u32)
+}
+
+/// A new id tells a restored VM that others may have its memory. A repeat makes the same.
+fn with_new_generation(mut vm: Vm, request_id: &str) -> Vm {
+    let devices = vm.hardware.iter_mut().flat_map(|it| &mut it.devices);
+    for uuid in
+        devices.filter(|it| it.model == DeviceModel::GenerationId).flat_map(|it| &mut it.uuid)
+    {
+        let [high, low] = [1, 2].map(|seed| hash_with(seed, &format!("{uuid} {request_id}")));
+        *uuid = format!("{high:016x}{low:016x}");
+        [20, 16, 12, 8].into_iter().for_each(|at| uuid.insert(at, '-'));
+    }
+    vm
 }
 
 /// An earlier release kept no such hash, and hosts give none back to a lost ledger.
@@ -174,7 +188,7 @@ impl Controller {
             host: Some(file.host),
             snapshot: Some(file.id),
             machine: if file.vm.is_some() { MachineKind::Qemu } else { MachineKind::Synthetic },
-            vm: file.vm.map(|vm| *vm),
+            vm: file.vm.map(|vm| with_new_generation(*vm, &request_id)),
             state,
             request_id: Some(request_id),
             ..NewGuest::new(name, file.vcpus, Size(file.memory_bytes))
@@ -236,6 +250,10 @@ impl Controller {
             let made = Vm::shown(&facts.machine);
             let is_as_now = match (&new.vm, &made) {
                 (Some(asked), Some(made)) => same_size && asked.is_origin_of(made, id.0),
+                // A host gives only the latest deleted VMs back with their definitions.
+                (Some(_), None) if first.life == Life::Deleted && first.terms.is_none() => {
+                    same_size
+                }
                 (asked, _) => same_size && asked.is_none() && facts.machine.is_none(),
             };
             let was_changed = lost.is_none() && made.is_some_and(|it| it.edition > 0);

@@ -256,8 +256,9 @@ impl Controller {
             Some(old) if old.silent => Some(self.config.address.clone()),
             _ => old.and_then(|old| old.keeper.clone()),
         };
-        let is_blank =
-            evidence.inventory.record.own == 0 || old.is_some_and(|old| old.may_lack_revocations);
+        let is_blank = evidence.inventory.record.own == 0
+            || evidence.inventory.lacks_revocations
+            || old.is_some_and(|old| old.may_lack_revocations);
         let record = HostRecord {
             facts: facts.clone(),
             boot,

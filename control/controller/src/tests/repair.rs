@@ -33,6 +33,7 @@ pub fn holding(copies: Vec<CopyReport>) -> Inventory {
         stored_cordon: None,
         unstored_cordon: None,
         has_all_revocations: false,
+        lacks_revocations: false,
         is_unheard: false,
         lost_heartbeat: None,
         is_going_down: false,

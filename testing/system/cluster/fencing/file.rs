@@ -164,6 +164,17 @@ async fn a_password_from_a_script_reaches_the_switch_and_no_command_line() {
 }
 
 #[tokio::test]
+async fn ipmis_second_key_reaches_the_switch_and_no_command_line() {
+    let lab = lab_that_cuts().await;
+    with_switches(&lab, async {
+        let login = r#"[ "$1 $IPMI_KGKEY" = "$(printf -- '-K key\377')" ] || exit 1"#;
+        intercept(&lab, login, "hexadecimal_kg = '6b6579ff0000'\n").await;
+        assert!(!fs::read_to_string(beside_the_file(&lab, "calls")).unwrap().contains("6b6579"));
+    })
+    .await
+}
+
+#[tokio::test]
 async fn no_off_goes_to_a_plug_whose_uuid_was_not_read() {
     let lab = lab_that_cuts().await;
     with_switches(&lab, async {

@@ -6,6 +6,7 @@ use stillpoint_protocol::MachineUuid;
 
 use super::file::{Identify, Switch};
 use super::program::Call;
+use super::secrets::{KG_OPTION, for_ipmitool, own_program};
 
 /// Those that use `lanplus` by default.
 const LANPLUS_AGENTS: [&str; 4] = ["fence_ipmilanplus", "fence_ilo3", "fence_ilo4", "fence_ilo5"];
@@ -25,7 +26,7 @@ pub async fn identify(
                         `plug` and `port`, or give a program as `identify`"
                 .into());
         }
-        Identify::Ipmi => by_ipmi(switch),
+        Identify::Ipmi => by_ipmi(switch)?,
         Identify::Redfish => return by_redfish(switch, began, limit).await,
         Identify::Program(program) => {
             let mut call = Call::new(program);
@@ -45,8 +46,14 @@ async fn output_of(call: Call, began: Instant, limit: Duration) -> Result<String
     if ended.code == 0 { Ok(ended.output) } else { Err(ended.failure("identify")) }
 }
 
-fn by_ipmi(switch: &Switch) -> Call {
-    let mut call = Call::new(switch.option("ipmitool_path").unwrap_or("ipmitool"));
+fn by_ipmi(switch: &Switch) -> Result<Call, String> {
+    let real = switch.option("ipmitool_path").unwrap_or("ipmitool");
+    let mut call = Call::new(real);
+    call.environment = vec![("IPMI_PASSWORD", switch.option("password").unwrap_or("").into())];
+    if switch.option(KG_OPTION).is_some() {
+        call = Call::new(own_program());
+        call.environment = for_ipmitool(switch, real.into())?;
+    }
     let is_plus_by_default =
         switch.ipmitool().is_none() || LANPLUS_AGENTS.iter().any(|it| switch.agent.ends_with(it));
     let is_plus = switch.is_on("lanplus").unwrap_or(is_plus_by_default);
@@ -59,7 +66,6 @@ fn by_ipmi(switch: &Switch) -> Call {
         ("-A", "auth"),
         ("-C", "cipher"),
         ("-L", "privlvl"),
-        ("-y", "hexadecimal_kg"),
         ("-N", "ipmitool_timeout"),
     ];
     for (flag, key) in flags {
@@ -67,8 +73,7 @@ fn by_ipmi(switch: &Switch) -> Call {
             .extend(switch.option(key).into_iter().flat_map(|it| [flag.into(), it.into()]));
     }
     call.arguments.extend(["mc".into(), "guid".into()]);
-    call.environment = vec![("IPMI_PASSWORD", switch.option("password").unwrap_or("").into())];
-    call
+    Ok(call)
 }
 
 /// Reads the very resource whose power `fence_redfish` reads and sets.

@@ -5,6 +5,7 @@ use std::env::var_os;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::unix::ffi::OsStringExt;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
 
@@ -16,6 +17,8 @@ use super::program::Call;
 
 /// Names the real `ipmitool`.
 const IPMITOOL_VARIABLE: &str = "STILLPOINT_AS_IPMITOOL";
+/// IPMI's second secret, in hex.
+const KG_VARIABLE: &str = "STILLPOINT_IPMI_KG";
 /// Has the lines of an `snmp.conf`. The real tool is the first argument.
 const SNMP_VARIABLE: &str = "STILLPOINT_AS_SNMP_TOOL";
 
@@ -26,10 +29,12 @@ const SNMP_SECRETS: [(&str, &str, &str); 3] = [
     ("snmp_priv_passwd", "-X", "defPrivPassphrase"),
 ];
 
+pub const KG_OPTION: &str = "hexadecimal_kg";
+
 /// Stands in for those, since agents choose the protocol by them, or have defaults.
 const WITHHELD: &str = "withheld-by-stillpoint";
 
-fn own_program() -> String {
+pub fn own_program() -> String {
     let own = std::env::current_exe().ok().filter(|it| it.exists());
     own.map_or_else(|| format!("/proc/{}/exe", std::process::id()), |it| it.display().to_string())
 }
@@ -37,8 +42,8 @@ fn own_program() -> String {
 /// Moves the secrets from the agent's options to its environment. The folder must outlast the call.
 pub fn hide(switch: &mut Switch, call: &mut Call) -> Result<Option<TempDir>, String> {
     if let Some(real) = switch.ipmitool() {
-        let password = switch.options.remove("password").unwrap_or_default();
-        call.environment = vec![("IPMI_PASSWORD", password), (IPMITOOL_VARIABLE, real)];
+        call.environment = for_ipmitool(switch, real)?;
+        switch.options.retain(|key, _| key != "password" && key != KG_OPTION);
         switch.options.insert("ipmitool_path".into(), own_program());
     } else if switch.speaks_snmp() {
         let folder = hide_from_snmp(switch, call);
@@ -47,6 +52,29 @@ pub fn hide(switch: &mut Switch, call: &mut Call) -> Result<Option<TempDir>, Str
         return Err("fence_vmware shows its password to every user; take fence_vmware_rest".into());
     }
     Ok(None)
+}
+
+/// The environment in which this program becomes the `real` tool.
+pub fn for_ipmitool(switch: &Switch, real: String) -> Result<Vec<(&'static str, String)>, String> {
+    let [password, kg] = ["password", KG_OPTION].map(|it| switch.option(it).unwrap_or_default());
+    kg_in(kg).ok_or(
+        "`hexadecimal_kg` is no key in hex, or has a zero byte inside, which ipmitool takes only \
+         where every user sees it; give the BMC another key",
+    )?;
+    Ok(vec![
+        ("IPMI_PASSWORD", password.into()),
+        (KG_VARIABLE, kg.into()),
+        (IPMITOOL_VARIABLE, real),
+    ])
+}
+
+/// The tool pads it with zeros.
+fn kg_in(hex: &str) -> Option<Vec<u8>> {
+    let digits = hex.strip_prefix("0x").unwrap_or(hex);
+    let byte_at = |at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok();
+    let mut key = (0..digits.len()).step_by(2).map(byte_at).collect::<Option<Vec<_>>>()?;
+    while key.pop_if(|last| *last == 0).is_some() {}
+    (!key.contains(&0)).then_some(key)
 }
 
 /// The tools read settings only from a folder. Its file leads to their input, so no disk gets a secret.
@@ -89,7 +117,11 @@ fn ipmitool(real: OsString, mut arguments: Vec<OsString>) -> Command {
         arguments.splice(at..at + 2, ["-E".into()]);
     }
     let mut tool = Command::new(real);
-    tool.args(arguments);
+    let kg = std::env::var(KG_VARIABLE).ok().and_then(|hex| kg_in(&hex));
+    if let Some(key) = kg.filter(|key| !key.is_empty()) {
+        tool.arg("-K").env("IPMI_KGKEY", OsString::from_vec(key));
+    }
+    tool.args(arguments).env_remove(KG_VARIABLE);
     tool
 }
 

@@ -417,3 +417,30 @@ fn a_host_that_only_a_doubting_ledger_has_heard_is_not_enough_at_the_next_restar
         futures_util::future::join_all(down).await;
     });
 }
+
+#[test]
+fn wiped_hosts_do_not_pass_for_intact_ones_when_the_ledger_goes_back_once_more() {
+    play(|scene| async move {
+        sleep(ms(5000)).await;
+        let (ledger, folder) =
+            (scene.fleet.store.memory.backup(), scene.node(CONTROLLER).disk.files.lock().clone());
+        scene.ask_c0(|api| async move { api.revoke_token(TOKEN).await }).await.unwrap();
+        let away = scene.fault(Kind::PowerOff, "h2", ms(70_000)).await;
+        for wiped in [&[A, B][..], &[]] {
+            let frozen = scene.fault(Kind::FreezeController, CONTROLLER, ms(5000)).await;
+            for host in wiped {
+                scene.fault(Kind::PowerOff, host, ms(1000)).await;
+            }
+            sleep(ms(500)).await;
+            wiped.iter().for_each(|host| scene.node(host).disk.files.lock().clear());
+            *scene.node(CONTROLLER).disk.files.lock() = folder.clone();
+            scene.roll_back(ledger.clone()).await;
+            frozen.await.unwrap();
+            sleep(ms(20_000)).await;
+            let tokens = scene.node(CONTROLLER).token_door().unwrap().service;
+            let verdict = tokens.check_origin(TOKEN, Default::default());
+            assert!(verdict.is_err(), "it judges tokens, with {} hosts just wiped", wiped.len());
+        }
+        away.await.unwrap();
+    });
+}
