@@ -55,8 +55,11 @@ impl Controller {
             self.read_slice(|view| slice(view, after.as_deref(), &mut pager)).await?;
             after = pager.stopped_at.take();
             if after.is_none() || pager.items.len() == limit {
-                let awaited =
-                    self.store.view().awaited().take(MAX_AWAITED).map(Into::into).collect();
+                let view = self.store.view();
+                let mut awaited = Vec::from_iter(view.awaited().take(MAX_AWAITED).map(Into::into));
+                if awaited.is_empty() && !view.has_heard_a_host() {
+                    awaited = self.missing_hosts(&view, "", MAX_AWAITED);
+                }
                 return Ok(Page { items: pager.items, next: after, awaited });
             }
         }

@@ -212,6 +212,40 @@ fn a_controller_restored_from_before_a_rotation_takes_tokens_that_are_signed_ane
 }
 
 #[test]
+fn one_signed_token_rebuilds_a_cluster_from_a_folder_from_before_a_rotation() {
+    let mut site = two_hosts();
+    until("it has noted a host", || {
+        site.path("first/controller/hosts.json").exists()
+            && std::fs::read_to_string(site.path("first/controller/hosts.json"))
+                .unwrap()
+                .contains("holders")
+    });
+    copy(&site, "first/controller", "copy");
+    site.ok("keys rotate");
+    site.ok("keys finish");
+    site.stop_daemons();
+    for lost in ["first/controller", "first/controller-data"] {
+        std::fs::remove_dir_all(site.path(lost)).unwrap();
+    }
+    std::fs::copy(site.path("copy/ca.pem"), site.path("first/ca.pem")).unwrap();
+    std::fs::rename(site.path("copy"), site.path("first/controller")).unwrap();
+    site.start(CONTROLLER);
+    until("it answers", || site.call(&site.client_token(), HOSTS, None).0 >= 400);
+    // The id of new keys is a time up to a second ahead.
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    site.edit_client("token", site.ok("token sign me --scope admin --identity first/controller"));
+    assert_ne!(site.json("guest list")["awaited"], Value::Null);
+    for (host, address) in [("a", "@11"), ("b", "@12")] {
+        let invitation = site.ok(&format!("invite {host} --address {address}"));
+        site.ok(&format!("join {invitation} --dir {host} --replace"));
+        site.start(&format!("host --config {host}/host.toml"));
+        until("the drop is back", || site.path("first/controller/revoked").exists());
+    }
+    site.ok("guest show web");
+}
+
+#[test]
 fn a_brief_token_is_no_successor_of_a_lasting_one() {
     let site = two_hosts();
     site.ok("token create ops --scope read");

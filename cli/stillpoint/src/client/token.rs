@@ -107,7 +107,10 @@ impl Sign {
             return Err(Problem::invalid("give the guest's id; a name may pass to another").into());
         }
         let signer = Signer::load(&self.identity).map_err(Problem::invalid)?;
-        let outlasts = crate::daemon::revocations::stored_in(&self.identity)?.oldest_keys();
+        // The ids of keys are times, and a folder that was restored may not know of the last drop.
+        let now_us = UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let outlasts =
+            crate::daemon::revocations::stored_in(&self.identity)?.oldest_keys().max(now_us);
         let claims = Claims { outlasts, key_set: signer.key_set, ..claims.dated() };
         let token = signer.sign(&claims);
         terminal::show(json, &IssuedToken { token, record: Token::from(&claims) }, announce);

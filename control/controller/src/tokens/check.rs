@@ -73,11 +73,11 @@ impl TokenCheck for Controller {
             return Ok(());
         }
         let view = self.store.view();
+        // This controller would know if a token that was signed while it ran had been revoked.
+        let now_ms = self.wall_ms();
+        let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
+        let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
         if view.has_heard_a_host() {
-            // This controller would know if a token that was signed while it ran had been revoked.
-            let now_ms = self.wall_ms();
-            let this_run = now_ms.saturating_sub(self.born.elapsed().as_millis() as u64)..=now_ms;
-            let is_new = origin.signed_at_ms.is_some_and(|it| this_run.contains(&it));
             return match self.missing_host(&view, "") {
                 _ if is_new => Ok(()),
                 Some(host) => Err(Problem::unsent(format!(
@@ -88,7 +88,8 @@ impl TokenCheck for Controller {
                 None => Ok(()),
             };
         }
-        if view.tokens.issued.contains_key(id) {
+        // Lists then name the missing hosts, and do not pass for whole.
+        if view.tokens.issued.contains_key(id) || is_new && self.missing_host(&view, "").is_some() {
             return Ok(());
         }
         let way_out = match (self.known_hosts.lock().has_had_any, origin.is_founding) {
@@ -145,7 +146,7 @@ impl Controller {
         self.missing_hosts(view, but, 1).pop()
     }
 
-    fn missing_hosts(&self, view: &View, but: &str, at_most: usize) -> Vec<String> {
+    pub(crate) fn missing_hosts(&self, view: &View, but: &str, at_most: usize) -> Vec<String> {
         let is_settled =
             |it: &HostEntry| it.record.is_some() || it.intent.retired || it.account.excused;
         let known = self.known_hosts.lock();
