@@ -51,7 +51,6 @@ async fn a_lost_vm_keeps_a_base_whose_volume_is_renamed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the twin has the same generation id")]
 async fn a_restored_snapshot_gets_a_new_generation_id() {
     let Some(lab) = lab().await else { return };
     let disk = idle_image(&lab, "disk");
