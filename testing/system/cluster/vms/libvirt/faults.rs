@@ -178,6 +178,9 @@ impl Trial {
         if is_doubted {
             let guest = lab.assert_at("g", A, GuestState::Paused).await;
             assert!(guest.holds[0].holder.contains("doubt") && ran.code != 0, "{case}: {guest:?}");
+        } else if is_lost && !is_import && strike == TheirQemu {
+            // It has run there, so our copy is stale.
+            assert!(!is_ours && state_of_domain() == "shut off", "{case}");
         } else if !is_lost {
             assert!(ran.code != 0 || is_ours == is_import, "{case}: it has claimed success");
             assert_eq!(Some(self.rig.await_work().await.boots), self.boots, "{case}");
@@ -303,6 +306,7 @@ async fn an_export_leaves_one_owner() {
     trial.case(false, "SealAndSend", Daemon).await;
     trial.case(false, "ResumeTheirs", TheirQemu).await;
     trial.case(false, "ResumeTheirs", Daemon).await;
+    trial.case(false, "Write", TheirQemu).await;
     trial.case(false, "Define", Daemon).await;
     let snapshot = Virsh("snapshot-create-as g --disk-only --no-metadata");
     trial.case(false, "LaunchTheirs", OurQemu).await;
