@@ -182,8 +182,15 @@ impl EtcdMembers for Rotator {
         let list = |etcd: Connection| async move {
             Ok(etcd.call(ListMembers {}).await.map_err(failure)?.members.len())
         };
-        let listed = self.with_member(list).await;
-        Ok(listed.map_err(|it| Problem::unsent(format!("etcd: {it:#}")))?.max(self.0.len()))
+        let deadline = Instant::now() + ROLL_CALL_TIME;
+        loop {
+            match self.with_member(list).await {
+                Ok(listed) => return Ok(listed.max(self.0.len())),
+                // An election fails the reads that are under way.
+                Err(_) if Instant::now() < deadline => sleep(LOOK_EVERY).await,
+                Err(cause) => return Err(Problem::unsent(format!("etcd: {cause:#}"))),
+            }
+        }
     }
 
     async fn call_the_roll(&self, keys: &EtcdKeys, count: usize) -> Result<()> {
