@@ -93,6 +93,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [State that QEMU's stream drops](state-that-the-stream-drops.md)
 - [When libvirt's QEMU refuses to go on](when-libvirt-refuses.md)
 - [Making a VM still](making-a-vm-still.md)
+- [Dating shared folders](dating-shared-folders.md)
 
 ## Drains, rollouts and placement
 
