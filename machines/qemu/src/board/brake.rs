@@ -25,6 +25,8 @@ use crate::process::workers::{self, Sleep};
 
 /// The rests between two looks grow with the wait.
 const RESTS: (Duration, Duration) = (Duration::from_micros(20), Duration::from_millis(1));
+/// A main loop that has not slept for so long may never do so.
+const MAY_SPIN_AFTER: Duration = Duration::from_millis(20);
 /// Longer than any pause waits. A stop that cannot be refused then goes on without that guard.
 const GUARDS_WITHIN: Duration = Duration::from_secs(3);
 /// A main loop that waits so long for a lock may be waiting for a parked vCPU.
@@ -271,6 +273,10 @@ impl Brake {
         while !workers::are_idle(qemu) && !workers::has_ended(qemu) {
             if gives_up() {
                 return false;
+            } else if began.elapsed() > MAY_SPIN_AFTER
+                && workers::are_idle_beside_a_spin(qemu, gives_up)
+            {
+                break;
             }
             std::thread::sleep((began.elapsed() / 8).clamp(RESTS.0, RESTS.1));
         }

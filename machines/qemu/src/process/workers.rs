@@ -6,10 +6,14 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::time::Duration;
 
 /// How the names begin of the threads that serve no disk, and may be busy meanwhile.
 const SERVE_NO_DISK: [&str; 4] = ["CPU ", "IO ", "vhost-", "mig/"];
 const POOL: &str = "worker";
+/// A command makes a step in each turn of the main loop, and an UNMAP has fewer ranges than this.
+const TURNS: u64 = 4096;
+const COUNT_EVERY: Duration = Duration::from_millis(1);
 
 /// What a thread sleeps in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,6 +88,37 @@ pub fn has_ended(process: u32) -> bool {
 /// Whether there has just been such an instant. Timers wake the main loop too often for two looks,
 /// so it gets one, and the others must sleep from before that until after it.
 pub fn are_idle(process: u32) -> bool {
+    // One that is frozen shows its last call too.
+    let sleeps = || Status::of(process, process).is_some_and(|it| it.state == 'S');
+    others_sleep_through(process, || Sleep::of(process, process) == Some(Sleep::Poll) && sleeps())
+}
+
+/// The same for a main loop that never sleeps, since it fails to read a deleted tap in each turn.
+/// It must have gone round often enough to end any command that needs no other thread.
+pub fn are_idle_beside_a_spin(process: u32, gives_up: &dyn Fn() -> bool) -> bool {
+    let has_spun = || {
+        let (calls_before, bytes_before) = reads_of(process)?;
+        while !gives_up() && Status::of(process, process)?.state == 'R' {
+            std::thread::sleep(COUNT_EVERY);
+            let (calls, bytes) = reads_of(process)?;
+            // The shortest read that succeeds is that of an eventfd.
+            if calls - calls_before >= TURNS + (bytes - bytes_before) / 8 {
+                return Some(());
+            }
+        }
+        None
+    };
+    others_sleep_through(process, || has_spun().is_some())
+}
+
+/// The main thread's calls, and their bytes.
+fn reads_of(process: u32) -> Option<(u64, u64)> {
+    let text = fs::read_to_string(format!("/proc/{process}/task/{process}/io")).ok()?;
+    let field = |name| text.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+    field("syscr: ").zip(field("rchar: "))
+}
+
+fn others_sleep_through(process: u32, is_main_loop_idle: impl Fn() -> bool) -> bool {
     let look = || {
         let listed = fs::read_dir(format!("/proc/{process}/task")).ok()?;
         let threads = listed.map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
@@ -97,9 +132,9 @@ pub fn are_idle(process: u32) -> bool {
             (status.state == 'S' && (status.name != POOL || waits_for_work())).then_some(())?;
             sleepers.push((thread, status));
         }
-        (Sleep::of(process, process)? == Sleep::Poll).then_some(())?;
-        // One that is frozen shows its last call too, and a listing can skip a thread.
-        Status::of(process, process).filter(|it| it.state == 'S' && it.threads == threads.len())?;
+        is_main_loop_idle().then_some(())?;
+        // A listing can skip a thread.
+        Status::of(process, process).filter(|it| it.threads == threads.len())?;
         let has_slept_on = |(thread, then)| Status::of(process, thread) == Some(then);
         Some(sleepers.into_iter().all(has_slept_on))
     };
