@@ -11,3 +11,8 @@
 **Test.** `an_idle_host_daemon_costs_under_30_mib_and_8_threads_even_after_a_move`, unchanged.
 
 **Cost.** That call, which was not timed.
+
+## Again
+
+The same test later failed twice in two runs, with 31.6 MiB on the host that never had a guest, 26 MiB of it mapped code. That host dropped its pages
+only once, 2 s after its start, and kept whatever it ran just after that. Pages are now dropped again after 16 s of quiet. The test is unchanged.

@@ -12,6 +12,8 @@ use stillpoint_server::{HostSide, Reading};
 use stillpoint_transfer::Link;
 
 const SURVEY_EVERY: Duration = Duration::from_secs(2);
+/// After so many quiet surveys. The second follows what a start or a move leaves to be done later.
+const DROPS_AT: [u32; 2] = [1, 8];
 
 pub struct Local(pub Arc<Host>);
 
@@ -60,7 +62,7 @@ impl HostSide for Local {
 /// Keeps the heartbeats' word on the oldest hold fresh. A guest that is slow to answer delays only
 /// this, and never a heartbeat.
 pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
-    let (mut seen, mut has_worked) = ((Vec::new(), None), true);
+    let (mut seen, mut quiet_looks) = ((Vec::new(), None), 0u32);
     loop {
         tokio::time::sleep(SURVEY_EVERY).await;
         let guests = host.guests_with_current_holds().await;
@@ -68,8 +70,8 @@ pub async fn survey_holds(host: Arc<Host>, link: Arc<Link>) {
         // Once guests have stopped coming and going, the code for that need not stay mapped.
         // One may have come and gone between two looks, which only its copy shows.
         let now = (Vec::from_iter(guests.into_iter().map(|guest| guest.id)), link.copies().pop());
-        let is_settled = now == seen;
-        if std::mem::replace(&mut has_worked, !is_settled) && is_settled {
+        quiet_looks = if now == seen { quiet_looks.saturating_add(1) } else { 0 };
+        if DROPS_AT.contains(&quiet_looks) {
             stillpoint_synthetic::drop_startup_pages();
         }
         seen = now;
