@@ -221,6 +221,7 @@ date, so their figures, paths and names are those of their day. The [manual](../
 - [What the fixes since 0.3.0 cost](cost-of-the-fixes.md)
 - [What the fixes after 0.4.0 cost](cost-of-the-fixes-after-0.4.md)
 - [What the fixes after 0.5.0 cost](cost-of-the-fixes-after-0.5.md)
+- [What the guards of VMs cost](cost-of-the-guards.md)
 - [What an hour's load leaves in memory](an-hours-run.md)
 - [Where a move's flushes go](flushes-of-a-move.md)
 - [Every run behind the results of 0.6.0](results-of-0.6.md)

@@ -169,7 +169,8 @@ class History:
     def was_recovered(self, guest: str, start: float, end: float) -> bool:
         """Whether a recovery from its saved copy may have acted between those times."""
         calls = (call for call in self.by_subject[guest] if call.verb == "recover")
-        return any(call.sent <= end and start <= call.done for call in calls)
+        acted = (call for call in calls if call.ok or not call.final)
+        return any(call.sent <= end and call.may_act_after(start) for call in acted)
 
     def faults_during(self, start: float, end: float, roles: Iterable[str] = ()) -> list[Fault]:
         return [

@@ -75,7 +75,8 @@ async fn a_vm_that_powers_off_while_its_daemon_is_down_does_not_boot_after_its_h
     let lab = lab_for("a VM's own power-off", |_| {}).await.expect("this test needs QEMU");
     let back = restart_after_an_unseen_power_off(lab, FaultKind::Reimage, false).await;
     // It may power off again, but only after it has run.
-    let is_held = |it: &stillpoint_api::Hold| is_the_old_halt(it) || !it.kind.is_halt();
+    let is_held =
+        |it: &stillpoint_api::Hold| is_the_old_halt(it) || it.holder.starts_with("a recovery");
     assert!(back.holds.iter().any(is_held), "it has booted again: {back:?}");
 }
 
