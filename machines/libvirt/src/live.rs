@@ -36,6 +36,12 @@ fn is_in_stream(Unread(node, attribute): &Unread) -> bool {
     }
 }
 
+/// A `<driver>` of which nothing was read stands for its setting of the rings, if it has one.
+fn narrowed(Unread(node, attribute): Unread) -> Unread {
+    let is_on = |key: &&str| node.name() == "driver" && node.peek(key) == Some("on");
+    Unread(node, attribute.or_else(|| Some((RING_SETTINGS.into_iter().find(is_on)?, "on"))))
+}
+
 impl Reader<'_> {
     /// For a loss that no running guest can bear.
     pub fn replace(&mut self, kind: LossKind, what: impl Into<String>) {
@@ -46,7 +52,7 @@ impl Reader<'_> {
 
     /// Names all that has not been read.
     pub fn lose_rest(&mut self, domain: Element) -> Result<(), Refusal> {
-        for unread in domain.unread() {
+        for unread in domain.unread().into_iter().map(narrowed) {
             let (is_in_stream, loss) = (is_in_stream(&unread), crate::Loss::from(unread));
             match is_in_stream {
                 true => self.replace(loss.kind, loss.what),

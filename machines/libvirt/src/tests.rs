@@ -353,7 +353,10 @@ fn a_running_guest_loses_no_device_and_passes_no_option() {
     ] {
         let with = xml.replace("<devices>", &format!("<devices>{device}"));
         let refusal = live(&with, "").err().unwrap();
-        assert!(refusal.starts_with("a running guest cannot lose") && refusal.contains(words));
+        assert!(
+            refusal.starts_with("a running guest cannot lose") && refusal.contains(words),
+            "{refusal}"
+        );
     }
     let foreign = live(&xml.replace("defer", "exec:sh"), "").unwrap();
     assert_eq!(words(&foreign), ["other: <qemu:commandline>"]);
