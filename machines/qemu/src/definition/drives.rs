@@ -50,10 +50,10 @@ impl Opener<'_> {
             files::open(self.policy, &(disk.path.clone() + INCOMING_SUFFIX), Access::Write)?
         } else if is_device(&disk.path) {
             let file = devices::open(self.policy, &disk.path, access_to(disk))?;
-            check_image(disk, &file, self.arrival).map(|()| file)?
+            check_image(disk, &file, self.arrival == Arrival::Alone).map(|()| file)?
         } else {
             let file = self.open_or_make(disk, &bases, index.is_none())?;
-            check_image(disk, &file, self.arrival).map(|()| file)?
+            check_image(disk, &file, self.arrival == Arrival::Alone).map(|()| file)?
         };
         let is_written = access_to(disk) == Access::Write;
         let usage = if is_written { Use::Write } else { Use::Read };

@@ -15,7 +15,6 @@ use stillpoint_machine::PAGE_BYTES;
 use super::editions::NOT_THE_SOURCES;
 use super::locks::{self, Use};
 use super::{Access, Policy, devices, image};
-use crate::definition::Arrival;
 use crate::files;
 
 /// Returns the edition of each read-only disk that may be a copy of the VM's, or another image.
@@ -75,13 +74,13 @@ pub fn check_can_leave(vm: &Vm, policy: &Policy) -> Result<()> {
     })
 }
 
-/// Of what is in it, for a VM that opens it.
-pub(crate) fn check_image(disk: &VmDisk, file: &File, arrival: Arrival) -> Result<()> {
+/// Of what is in it, for a VM that opens it. It `is_new` if an operator has just defined that.
+pub(crate) fn check_image(disk: &VmDisk, file: &File, is_new: bool) -> Result<()> {
     if disk.format == DiskFormat::Qcow2 {
         image::check_qcow2(file, !disk.backing.is_empty())?;
     }
     // What a guest writes must not keep it from moving, or from being recovered.
-    if arrival != Arrival::Alone {
+    if !is_new {
         return Ok(());
     } else if disk.format == DiskFormat::Raw {
         image::check_is_raw(file)?;
@@ -148,7 +147,7 @@ pub fn check_files_of_domain(vm: &Vm, policy: &Policy, their_qemu: u32) -> Resul
     let check = |disk: &VmDisk| {
         let access = if disk.read_only && !disk.is_local() { Access::Read } else { Access::Write };
         let file = open(&disk.path, access)?;
-        check_image(disk, &file, Arrival::Alone)?;
+        check_image(disk, &file, true)?;
         match access {
             Access::Read => check_qemu_can_read(&file),
             Access::Write if disk.is_local() => image::check_can_be_guarded(&file, disk.format),
