@@ -143,7 +143,7 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
     let guest = rig.start(Start::Paused).await;
     let mut attempt = rig.begin(&guest).await;
     let hold = attempt.hold().await.unwrap();
-    // No scan follows this one, and the sum has yet to be taken.
+    // No comparison follows this one, and the sum has yet to be taken.
     let last = guest.pages().devices().unwrap().take_last_dirty(true).await.unwrap();
     assert!(last.pages.is_empty() && last.is_compared);
     let qemu = qemu_of(&guest);
@@ -153,9 +153,8 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
         [start, end].map(|it| u64::from_str_radix(it, 16).unwrap())
     });
     let [ram, _] = ranges.find(|[start, end]| end - start == guest.shape().memory_bytes).unwrap();
-    let memory = File::options().write(true).open(format!("/proc/{qemu}/mem")).unwrap();
     let before = traces(&guest).await;
-    memory.write_all_at(b"behind its back", ram + (1 << 20)).unwrap();
+    write_unlogged(qemu, ram + (1 << 20));
     assert_ne!(traces(&guest).await, before);
     guest.streaming().unwrap().settle().await.unwrap();
     let saved = guest.seal(attempt.attempt, hold, attempt.outbound.cursor()).await.unwrap();
@@ -164,10 +163,8 @@ async fn a_write_that_the_copy_missed_stops_the_arrival() {
     assert_eq!(guest.pages().devices().unwrap().audit().await.unwrap(), 1);
 }
 
-/// Writes to a page of a device's own memory, and has the kernel's log forget that.
-#[allow(unsafe_code)]
+/// Writes to a page of a device's own memory.
 fn write_past_the_log(qemu: u32, ram_bytes: u64) {
-    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as _;
     let (maps, mut logged) = (fs::read_to_string(format!("/proc/{qemu}/smaps")).unwrap(), vec![]);
     let mut range = [0; 2];
     for line in maps.lines() {
@@ -178,6 +175,13 @@ fn write_past_the_log(qemu: u32, ram_bytes: u64) {
         }
     }
     let [at, _] = logged.into_iter().find(|[start, end]| end - start < ram_bytes).unwrap();
+    write_unlogged(qemu, at);
+}
+
+/// Writes to the page, and has the kernel's log forget that.
+#[allow(unsafe_code)]
+fn write_unlogged(qemu: u32, at: u64) {
+    const PAGEMAP_SCAN: libc::Ioctl = 0xc060_6610_u32 as _;
     let memory = File::options().write(true).open(format!("/proc/{qemu}/mem")).unwrap();
     memory.write_all_at(b"behind its back", at).unwrap();
     let map = File::open(format!("/proc/{qemu}/pagemap")).unwrap();
