@@ -108,8 +108,17 @@ fn complaint(cost: &Cost, at: Nanos, faults: &[&Fault], fleet: &Fleet) -> Option
         }
         Cost::Setback(what, began) => {
             let since = began.saturating_sub(AFTERMATH);
+            // A host whose switch has not confirmed its cut takes no guest until that cannot act.
+            let lapse = fleet
+                .profile
+                .fencing
+                .as_ref()
+                .map(|it| (it.timeout + it.lapse).as_nanos() as Nanos);
+            let may_be_cut = |it: &Fault| {
+                it.harm.ends_machine() && lapse.is_some_and(|lapse| it.from + lapse >= since)
+            };
             let is_excused = (loses_time || noise.reset > 0) && since <= noise_ends
-                || faults.iter().any(|it| has_lasted(it, since));
+                || faults.iter().any(|it| has_lasted(it, since) || may_be_cut(it));
             (!is_excused).then(|| format!("without a recent fault, {what}"))
         }
     }
