@@ -30,6 +30,9 @@ const TABLE_CACHE_BYTES: u64 = 1 << 20;
 /// From this size on, a filter's bitmaps take hundreds of pages.
 const HUGE_BYTES: u64 = 1 << 40;
 
+/// A command of QEMU's, with its arguments.
+type Order = (&'static str, Value);
+
 /// Dropping it leaves QEMU as it was. Close every connection first.
 pub struct Still<'a> {
     qemu: &'a Errands,
@@ -39,7 +42,7 @@ pub struct Still<'a> {
     scratch: Arc<Scratch>,
     disks: Vec<Disk<'a>>,
     /// Commands that take back what has been done, in the order in which that was.
-    undo: Vec<(&'static str, Value)>,
+    undo: Vec<Order>,
     /// For how long the VM has been stopped before the instant.
     held: Duration,
 }
@@ -145,30 +148,34 @@ impl<'a> Still<'a> {
         let name = new_name();
         node["node-name"] = json!(name);
         drop(drive.flush());
-        self.held += self.in_a_stop("blockdev-add", vec![node])?;
-        self.undo.push(("blockdev-del", json!({"node-name": name})));
+        let undo = ("blockdev-del", json!({"node-name": name}));
+        let held = self.in_a_stop(vec![(("blockdev-add", node), undo)])?;
+        self.held += held;
         Ok(name)
     }
 
-    /// Gives the command with each of the arguments to a VM that is still. Returns how long that took.
+    /// Gives the first order of each pair to a VM that is still, and keeps the second to undo it if it
+    /// has succeeded: QEMU dies if a device is given the node that it has. Returns how long that took.
     ///
     /// The runner finds that QEMU has stopped, and starts it again if the authority allows. So this
     /// hold needs nobody to end it, and undoes no pause.
-    fn in_a_stop(&self, command: &'static str, all: Vec<Value>) -> io::Result<Duration> {
+    fn in_a_stop(&mut self, all: Vec<(Order, Order)>) -> io::Result<Duration> {
         self.qemu.await_disks(&*self.is_over)?;
         let (brake, is_over) = (self.qemu.brake(), self.is_over.clone());
-        let (done, held) = self.qemu.run_draining(&*self.is_over, move |qmp| {
-            let began = Instant::now();
+        let ((undo, done), held) = self.qemu.run_draining(&*self.is_over, move |qmp| {
+            let (began, mut undo) = (Instant::now(), Vec::new());
             if brake.stop(qmp, &*is_over)? != Stop::Still {
-                return Ok(Err(Error::other("a disk does not come to rest")));
+                return Ok((undo, Err(Error::other("a disk does not come to rest"))));
             }
-            for arguments in all {
+            for ((command, arguments), opposite) in all {
                 if let Err(cause) = qmp.ask(command, arguments)? {
-                    return Ok(Err(refused(command, &cause)));
+                    return Ok((undo, Err(refused(command, &cause))));
                 }
+                undo.push(opposite);
             }
-            Ok(Ok(began.elapsed()))
+            Ok((undo, Ok(began.elapsed())))
         })?;
+        self.undo.extend(undo);
         done.map(|stopped| stopped.max(held))
     }
 
@@ -194,11 +201,11 @@ impl<'a> Still<'a> {
         let mut changes = Vec::new();
         for Disk { drive, filter, .. } in &self.disks {
             if let Some(node) = filter {
-                changes.push(attachment(drive, node));
-                self.undo.push(("qom-set", attachment(drive, &drive.node)));
+                let attach = |node| ("qom-set", attachment(drive, node));
+                changes.push((attach(node), attach(&drive.node)));
             }
         }
-        self.in_a_stop("qom-set", changes).map(|held| held + self.held)
+        self.in_a_stop(changes).map(|held| held + self.held)
     }
 
     /// After the instant: what each disk's file holds. The bitmaps have gone on recording, so it may
